@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinlog</groupId>
   <artifactId>twinlog</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>A clustered transactional table store with disk tables and memory tables</description>
 
@@ -18,14 +18,17 @@
     <module>cluster</module>
     <module>transactions</module>
     <module>node</module>
+    <module>standby</module>
     <module>server</module>
     <module>testing/checker</module>
     <module>testing/workload</module>
+    <module>testing/zones</module>
     <module>testing/simulation</module>
     <module>launcher</module>
     <module>broker</module>
     <module>artemis</module>
     <module>agent</module>
+    <module>management</module>
     <module>bench</module>
     <module>testing/measure</module>
     <module>testing/faults</module>
@@ -37,6 +40,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+    <test.timeout>15m</test.timeout>
     <test.forks>0.1C</test.forks>
     <bouncycastle.version>1.87</bouncycastle.version>
     <netty.version>4.2.21.Final</netty.version>
@@ -77,6 +81,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-standby</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -136,6 +145,11 @@
       </dependency>
       <dependency>
         <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-zones</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
         <artifactId>twinlog-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -172,6 +186,11 @@
       <dependency>
         <groupId>io.twinlog</groupId>
         <artifactId>twinlog-agent</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.twinlog</groupId>
+        <artifactId>twinlog-management</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -316,6 +335,12 @@
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <useManifestOnlyJar>false</useManifestOnlyJar>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = ${test.timeout}
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

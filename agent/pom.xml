@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>twinlog-agent</artifactId>
   <description>Serves a broker's users, permissions and client IDs on a local socket</description>
@@ -31,6 +31,11 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

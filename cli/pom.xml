@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>twinlog-cli</artifactId>
   <description>The twinlog command</description>
@@ -21,6 +21,10 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-management</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

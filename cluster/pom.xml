@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>twinlog-cluster</artifactId>
   <description>The disk log and the memory log, over named seats</description>
@@ -21,6 +21,10 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>

@@ -94,11 +94,17 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} has under 30 days left. Renew it with `twinlog certs --renew`.
       - alert: TwinlogBackupOld
-        expr: min(twinlog_backup_age_seconds) > 26 * 3600
+        expr: min(twinlog_backup_age_seconds) > 26 * 3600 < Inf
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: The newest backup is {{ $value | humanizeDuration }} old.
+      - alert: TwinlogBackupNeeded
+        expr: min(twinlog_backup_age_seconds) == Inf
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster has had no backup since it was restored. Take one, or start `twinlog backup --follow` in a new folder.
       - alert: TwinlogBackupBehind
         expr: >-
           min(twinlog_backup_age_seconds{kind="continuous"}) > 60
@@ -107,6 +113,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The continuous backup has stopped. Start `twinlog backup --follow` again, or take a full backup if you ended it.
+      - alert: TwinlogStandbyBehind
+        expr: min by (job) (twinlog_standby_lag_seconds) > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A switch to this site would lose commits. `twinlog standby status` says why it is behind.
+      - alert: TwinlogDiskNearlyFull
+        expr: twinlog_disk_free_bytes < 0.1 * twinlog_disk_size_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} has under a tenth free. `twinlog table list` has the tables' sizes.
       - alert: TwinlogCouldNotRestart
         expr: twinlog_could_restart == 0
         for: 1m

@@ -16,21 +16,29 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Checkpoints of the disk tables](checkpoints.md)
 - [One change log for watches and backups](change-log.md)
 - [The feature level](feature-level.md)
+- [What a version means](versions.md)
 - [Finding divergence](divergence.md)
+- [Routine comparisons of the disks](routine-comparisons.md)
 - [Disputes: what happens when no majority can be trusted](disputes.md)
 
 ## Failovers and the log's flow
 
 - [Fast failover against false failover](failover.md)
 - [A warm successor](warm-successor.md)
+- [Letting background work yield](background-work.md)
 - [The seconds after a failover](after-a-failover.md)
 - [Work that outlasts a lock manager](slow-work-and-failovers.md)
 - [One controller for the log's flow](one-controller.md)
 - [Moving the lead off a sick machine](sick-machines.md)
 - [Getting past the leader's link](leaders-link.md)
 - [How the memory log reaches eight followers](fan-out.md)
+- [Direct delivery across zones](direct-delivery.md)
+- [One measure of a link's health](link-health.md)
+- [A follower's current read in one round trip](current-reads.md)
+- [Where a call's time goes at high rates](latency-at-high-rates.md)
 - [When an entry is proposed, and when answers leave](pacing.md)
 - [Beats, and three workers on small machines](beats.md)
+- [A beat for the disk log, under a heavy memory load](disk-beat.md)
 - [A thread for each core](thread-per-core.md)
 - [The slowest 1% on three cores](tail-latency.md)
 - [The first half minute after loading](after-loading.md)
@@ -45,6 +53,7 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [One loop, and running ahead of the log](sequencer.md)
 - [Mixed commits](mixed-commits.md)
 - [The speed of transactions that take locks](locking-speed.md)
+- [A busy row is held only from its step to the commit](busy-rows-and-latches.md)
 - [Nothing stale passes for current](stale-answers.md)
 - [Programs that are sent whole](unprepared-programs.md)
 - [Overload: where the queue stands](overload.md)
@@ -59,10 +68,15 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [What limits the wave on one machine](wave-limits.md)
 - [What a prepared transaction costs the lock manager and the client](transaction-cost.md)
 - [Flattening the path of a call, and why calls do not run on every node](call-path.md)
+- [Inlining the row path, and nothing else](inlining.md)
+- [Calls with no object](plain-calls.md)
+- [The compilers' turns on a full node](compilers-turns.md)
+- [What the new rules cost an admission](admissions-cost-more-in-0-8.md)
 - [Other shapes against 0.5.0](other-shapes.md)
 - [Followers apply beside their loop](appliers.md)
 - [Ten thousand watches](many-watches.md)
 - [Coming back: restarts, copies and lost zones](coming-back.md)
+- [Where a recovery's seconds go](recovery-timelines.md)
 - [What a call costs the client](client-cost.md)
 - [The processor at the brief's load](light-load.md)
 - [Entries that leave no garbage, and followers that wake less](entry-ring.md)
@@ -78,6 +92,8 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 ## Tables and memory
 
 - [Tables that many workers share](shared-tables.md)
+- [What a row costs the memory tables](leaner-tables.md)
+- [Compact rows and a fuller hash index](compact-rows.md)
 - [Which memory tables pay for ordering](table-layout.md)
 - [Index entries that lie in their rows](derived-indexes.md)
 - [Finding the rows of a lease](lease-rosters.md)
@@ -89,6 +105,11 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Heap budgets that did not add up](heap-budgets.md)
 - [Two stores on RocksDB, and where its defaults mislead](stores.md)
 - [One flush for a disk commit](redo-log.md)
+- [Disk commits by the batch](disk-batches.md)
+- [A busy disk row](busy-disk-rows.md)
+- [A lane of credit for disk writes](disk-lane.md)
+- [Writing the log, the outbox and the change log once](writing-once.md)
+- [Recent disk writes on a tape](recent-writes.md)
 - [Loading disk tables and building their indexes](bulk-disk-work.md)
 - [Disk reads that were wasted, or stood in the wrong line](disk-reads.md)
 - [Disk tables that do not fit in memory](large-tables.md)
@@ -97,23 +118,34 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 - [Running in Kubernetes](kubernetes.md)
 - [Filters and descending scans](queries.md)
+- [Queries and watches by topic](topics.md)
+- [A standby site](standby.md)
 - [The client: threads, and finding the lock manager](client.md)
 - [The registry](registry.md)
 - [A broker's users: when a connection ends, and who may take its ID](broker-users.md)
 - [A broker's rules: permissions, limits, kicks and sessions](broker-rules.md)
 - [A fleet that reconnects to Artemis, and the private fields that stay](artemis-reconnects.md)
 - [The agent, and imported users](agent.md)
+- [One live session for each client ID](one-live-session.md)
+- [What Artemis does with the session of a device that has moved](moving-sessions-on-artemis.md)
+- [What Aedes does with the queue of an outdated session](backlogs-on-aedes.md)
+- [One sequence for a CONNECT, and brokers in the simulator](one-connect-sequence.md)
+- [Ending a right on every broker](ending-rights.md)
 - [Shared and exclusive queues](shared-queues.md)
 - [What a client sends before its CONNACK](packets-before-the-connack.md)
 - [HTTP as a gateway through the Java client](http-gateway.md)
 - [A node as a library](embedding.md)
 - [Where credentials live, and where rights are checked](credentials.md)
+- [A credential that is confined to one tenant](tenant-credentials.md)
+- [The audit trail](audit-trail.md)
+- [Naming the culprit](naming-the-culprit.md)
+- [Why a device is offline](device-history.md)
 - [What ships, and how fast the command starts](packaging.md)
 - [Slips of an operator, and what the machine withholds](operators-slips.md)
 
 ## Testing and measuring
 
-- [Every bug that 0.5.0 took up, and its state](bugs/README.md)
+- [Every bug, and its state](bugs/README.md)
 - [What the fixes of 0.5.0 cost](costs-0.5.md)
 - [The targets of 0.4, met and missed](targets-0.4.md)
 - [The simulator, and whether it has teeth](simulator.md)
@@ -131,4 +163,8 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The whole check of 0.6.0](whole-check-0.6.md)
 - [The targets of 0.6, met and missed](targets-0.6.md)
 - [The independent tests of 0.7.0](passes-0.7.md)
+- [The recorded check of 0.8.0](recorded-check-0.8.md)
+- [The wave against 0.7.0, part of the way to 0.8.0](wave-against-0.7.md)
 - [The wave in three zones](three-zones.md)
+- [Measuring zones on one machine](measuring-zones.md)
+- [A trial of one rule for beats](one-beat.md)

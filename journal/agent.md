@@ -144,3 +144,49 @@ So it saves about 8% below saturation. Flat out it was worse here, and better in
 Running the logins on the client's event thread cost the same within the noise (50 to 92 µs against 49 to 89). It was left, since a large group's change would hold up the lease's renewals there.
 
 Not built: checking a cached hash within the admission's own transaction, which would save the separate read of the user.
+
+### The way to 100,000 a second
+
+That allows 20 µs for each. On a crowded machine, at 20,000 a second, b4baee8c1 took 47 to 54 µs once warm. **The aim is missed, and nothing was changed for it.** A profile of 10 s had the sockets' thread at 56%, the client's at 24%, the collector at 15% and the listeners at 4%. No method had over 3%.
+
+| part | share |
+| --- | --- |
+| From the read of a user to its verdict, on both threads | about 21% |
+| Writing the answer, with its ticket | 11% |
+| System calls | 10% |
+| Reading requests | 8% |
+
+So trimming cannot reach it. Most of the first row would go if the admission's own transaction checked the user, and so would two of the hand-overs between threads.
+
+### Trimming
+
+The user's read cannot join the admission's transaction unless the agent already has the user's hash. It has that only while the user has another connection there, which holds in this benchmark and seldom in a wave of devices with a user each. So that was not built, and 56167a340 trimmed instead:
+
+- A step that waits for nothing adds no future, and a wrong password takes no stack trace.
+- A column is decoded once, and an added column no longer decodes its whole row.
+- A digest's text is parsed in place, and checked without futures.
+- The reads that are due are in two maps, where they were in a map and two sets.
+
+An admission and its release allocate 15.8 KB, down from 20.0. For CPU time, three agents ran at once beside one node, on eight cores of a machine with a load of 70 on 32. Each cell is the mean and the range of runs of 5 s. No answer was wrong. The parts were not timed apart.
+
+| µs each | 10,000 takeovers a second, eight runs | 12,000 new IDs, six runs |
+| --- | --- | --- |
+| 0.7.0 | 74 (63 to 84) | 64 (52 to 79) |
+| With bans and the record of endings | 75 (65 to 91) | 66 (53 to 83) |
+| Trimmed | 72 (66 to 80) | 55 (49 to 62) |
+
+An earlier pair at 20,000 a second gave 53 against 50 for takeovers, and 55 against 48 for new IDs. **So it gains about 5% and 15%, the ranges overlap, and 100,000 a second is still missed.** The highest rate on a quiet machine was not measured again.
+Bans and endings cost less than this method can see. A profile gives the endings 1.3% of a takeover, and a broker with no bans tests only for an empty set.
+
+**A wrong guess** was that fresh memory is the cost, since ZGC goes round 3 GB in small pages. These ran side by side in the same way, at 15,000 takeovers a second, before the trimming:
+
+| collector | µs in the last three runs |
+| --- | --- |
+| ZGC | 74, 63, 75 |
+| Serial, with 16 MB for the young and huge pages | 65, 65, 65 |
+| G1, with 32 MB and no survivors | 69, 64, 65 |
+| Generational Shenandoah | 70, 75, 89 |
+
+The serial collector is no choice, since a full collection would stop the agent for longer than its lease. A tenuring threshold of 0 showed no gain over eight runs of new IDs (40 µs against 37), and neither did that with the JVM's usual limits on inlining (40).
+
+What is left is still flat. Collections cost about 10 µs for each connection that stays, which is half of what the aim allows. The next step would keep a quiet connection as one array of bytes, in place of its 26 objects.

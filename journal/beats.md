@@ -1,5 +1,7 @@
 # Beats, and three workers on small machines
 
+The disk log's beat below has since been [replaced](disk-batches.md#the-beat).
+
 **Result.** Nine nodes of three cores, with TLS, run the wave twice as fast flat out. At 60,000 a second they use 3.35 cores instead of 5.6.
 The cost is 1.3 ms of median, and up to 20 ms on a disk commit. **The aims of 600,000 flat out, 400,000 within 10 ms and 2.8 cores are all missed.**
 

@@ -103,6 +103,11 @@ The four trials on batching were switches in a build that is not in this history
 
 **A wrong guess.** Reads from the lock manager first seemed to slow the busy row. The cause was a slip that left no holder's answer urgent, which the followers' extra entries had hidden.
 
+**Where the client's time goes.** At 30,000 a second on four crowded cores, the driver took about 63 µs for a blocking transaction. The virtual threads' carriers had 53% of it, and the event threads 33%.
+Making programs of the function's steps (`Pieces`) was 10%, and parking, waking and the sockets' system calls over 20%. No other part had 4%. Nothing was changed, and the aim of 200,000 a second within 20 ms is open.
+
+At 40,000 a second, 19 s after its start, the driver's compiler still took 47% of its time. With the nodes' limits on inlining, two overloaded runs took 116 and 101 CPU-seconds, against 133 and 131 beside them. That would be the driver's gain, and what it costs the prepared wave is unknown, so the flags were left.
+
 ## Tests
 
 `ReadAheadTest` and `HotRowTest`. One in eight of the simulator's seeds reads ahead too (`LinkedRows`).

@@ -102,3 +102,37 @@ Each node could run its own clients' calls, and send the lock manager only what 
 
 A model on the real tables compared that work with the wave compiled by hand. In four rounds on a crowded machine it took 0.94 to 1.57 µs against 1.20 to 2.26, or 22 to 30% less; an earlier run gave 10 to 25%.
 That leaves out sockets, which cost the lock manager at least as much, since rows are larger than arguments. Every call would also make one more hop, which costs most at light load, and calls on a busy key would conflict and run again. It was not built.
+
+## A second try, for 0.8.0
+
+The aim was one fused path, for up to 1.5 times. **It was not built**, because no part of it showed a gain that could be measured. Only [inlining](inlining.md) did. [A third try](plain-calls.md) built a part of it.
+
+This is one node of three crowded cores, flat out with TLS, at 4.65 µs a transaction. The shares are of all its samples.
+
+| share | for |
+| --- | --- |
+| 31% | The tables and the cache of disk rows, with loading ahead |
+| 16% | Steps: conditions, new rows, records and limits |
+| 11% | The runner: loading a call, settling it and keeping its answer |
+| 7% | Building keys ahead |
+| 6% | Cutting, parsing and checking calls |
+| 2% | Encoding answers |
+| 27% | Sockets, TLS, the loop, the disk's threads and the compilers |
+
+No method of the second to sixth rows has over 1.5%. Using arguments where they lie would save 0.3%, and the second parsing of each call 0.5%. Calls make no objects already: a lock manager of nine collected its young generation four to six times in 13 s.
+
+| change | time | kept |
+| --- | --- | --- |
+| Keys are built plan by plan, a run clears nothing, a lease is checked once, and plain steps skip the rest (fd8320ebd) | -3% and -1%; no change in the profile's shares | yes, for its smaller methods |
+| Keys are copied a word at a time; short cuts for short values and equality (056e5e806) | +2% | no |
+| Three workers instead of nine, so that their frames stay in the cache | -1% | no |
+| A segmented code cache | -3% | no: within the noise |
+| No test before marking a card, with one thread | -3% and -6% | no: several threads would share those lines |
+| One batch for a worker in each pass, and shorter passes | +1 to +3% in rate, each within 3%, with 1,800 calls open | no |
+
+The second, fourth and fifth rows, and the second figure of the first, were measured [on one shared core](inlining.md#how-it-was-measured). Only the first two have commits.
+
+A call stores about fifty references, and runs through about a hundred compiled methods. So it is probably short of instruction cache rather than of instructions. The machine had no counters to check that.
+
+**Early tenuring was left off.** With a threshold of 2 the lock manager's old generation grew by about 130 KB a second under the wave, which means a full collection every twenty minutes or so.
+On crowded cores followers still paused for 3 to 57 ms. On a quiet machine the lock manager's pauses were 2.5 to 5.6 ms as it is, and 1.9 to 3.5 with that threshold and the serial collector, whose full collections were not timed.

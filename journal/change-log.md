@@ -53,20 +53,4 @@ So the log is not free here: 15 to 25% more CPU, and up to 5% more time for a lo
 Two changes came of this. With keys in order, one file held the last rows and the newest changes, and so overlapped all older changes. Splitting files by the key's first byte took merges from 4.9 s to 3.2 s, against 2.1 s with no log.
 Each cut also forced a flush and a merge, which took merges from 3.2 s to 6.8 s. Cuts are now merged every five minutes, and they add a third.
 
-## Why a commit can have two versions
-
-A disk commit gets its position when it is published, after its flush. The disks learn that position with the next flush. A reset between the two moves the commit to the end of its epoch, though its writer and its watchers have had the first version.
-An open watch drops the repeat by its disk index. A new one has only a version, say 3.17, and two runs leave the same disks: in one the commit was published at 17, and in the other a memory write took 17 and the commit never was. So it [gets a gap](bugs/a-new-watch-repeats-a-moved-commit.md).
-
-These cures were judged on paper.
-
-| Option | Why not |
-| --- | --- |
-| Answer the writer only once the commit is settled | Every disk write waits for a second flush. Watchers and readers still see the first position |
-| Also hold changes back from watches until then | A hung disk would keep an acknowledged revocation from the brokers. And a listing's version is still in doubt, so the gap must stay for any version in that window |
-| Hold the publish back too | The position would be taken before a flush, and every memory write would wait for it |
-| Reserve a position far ahead, and jump there at the publish | This does give one version with no wait. But memory writes must never reach a reserved position, and they go on while disks hang. Room for 2<sup>24</sup> of them lasts under a minute at 300,000 a second, and room for 2<sup>32</sup> uses up an epoch in 41 days at 300 disk writes a second. Every lease's id and every answer would grow too |
-| Let the low bits of every position count the publishes | It places a version exactly, but the commit still has two. It has the same cost in bytes |
-| A resume token with the disk index | It helps only programs that change, and those can already use a watch that reads only the change log |
-
-What was checked instead is that the second version misleads nobody. A mirror lists again at a reset, so it has the write before it passes either version. A restore to a version in the window is refused. A read of the change log [could stop between the two](bugs/a-backup-passes-a-moved-commit.md), and no longer does.
+A reset can give a commit a second version. [What a version means](versions.md) says why, and how a watch copes.

@@ -45,3 +45,22 @@ Moving all clients to one thread at light load was not built. It would help a be
 
 Each call is then alone in its frame, and costs the driver's process about 20 µs against 6 with nine clients. Holding a link's writes until its last call was answered, for up to 2 ms, gave 298,000 calls a second against 335,000,
 with a tenth less CPU a call. That is within the noise, and [an earlier try](client.md#a-thousand-clients) lost too, so it was removed. The target of 70% of the rate with nine clients has not been measured on a quiet machine.
+
+## The driver's calls on the clients' threads
+
+A lane was full at 570,000 calls a second, so the driver would soon have hidden the nodes' gains. A profile showed hardly any arithmetic. Each call crossed from a lane to an event thread as five objects, and came back as four, and the time went wherever one was first read.
+
+Now only arrays of numbers cross (`Shuttle`). The event thread makes the arguments, calls the client and reads the result, as a broker does from its callbacks. The lanes still draw every call and check every answer.
+
+These are single runs of the wave at 650,000 a second with TLS, against one node. The driver had four cores of a crowded machine and two lanes. CPU time is from a profiler's samples over 8 s.
+
+| | µs a call | of that, the lanes | the busiest lane |
+| --- | --- | --- | --- |
+| Before | 4.15 | 2.0 | 85% |
+| The parallel collector, with 48 MB for the young and huge pages | It fell behind, at 524,000 | | 95% |
+| **Batches of numbers** (7b5dd221b) | 2.97 | 1.1 | 35% |
+
+**This gain is the driver's, and not the product's.** A program that calls from another thread still pays for the crossing. A fifth of what is left is system calls, which get cheaper with the rate. The highest rate that the driver can offer was not measured.
+
+**A wrong guess:** that the client should encode straight into its connection's buffer. Copying and encoding were about 3% of the profile, and the arguments must be kept anyway, to be sent again after a failover. It was not built.
+Its one change is that answered calls are loaded ahead before the first look at them, where that used to come second. That was not timed alone.

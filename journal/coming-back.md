@@ -1,5 +1,7 @@
 # Coming back: restarts, copies and lost zones
 
+[Where a recovery's seconds go](recovery-timelines.md) continues this entry.
+
 ## Five of nine are killed
 
 Nine nodes had three cores each and TLS, on one quiet machine, under a wave of 60,000 a second over two million devices. The lock manager and four others were killed, and started 2 s later.
@@ -134,6 +136,29 @@ On a quiet machine cfc82b9d took **33.1 s** under 60,000 a second, in one run, a
 Most of the 217 s was the machine's. It gives free memory back to its host, and a plain program touched new huge pages there at 190 MB a second. The joiner's faults seem to have run one at a time, since mapping a chunk waits for them.
 The copy's own work was 41 s on the source's loop, 52 s on the joiner's two appliers together, and about 25 s on its loop. So with three seats **the source's one thread is the next limit**, and 38% of its time goes to loading rows ahead.
 Scanning on the source's idle helpers is the next step, and is not built. Copying the tables' memory as it lies would need a record of every store to it, and would copy damage along.
+
+### Reading a part on several threads
+
+A part is now up to four runs of consecutive slices (`CopyRun`), which the loop and its helpers read side by side. The last run goes on until it is full, so a part always makes progress. A run that fills early ends the part, and the later ones are dropped.
+The cursor and the content have their old form, so a joiner of any release can take them. A follower only lends its tables for reading, and its workers serve reads meanwhile. Before, they stood still for every part.
+
+At first the loop slept until the helpers were done (bf11db52f). On crowded cores three million devices then took 23.6 s, of which the reading was 1.6 s of processor time, probably because each part waited for two wake-ups.
+The loop now ends its pass, and then takes the runs that no helper has begun.
+
+**It has shown no gain.** Three nodes with TLS and their driver shared eight cores with other work, under 30,000 a second over three million devices. Each build restarted a follower three times, and the builds ran one after the other.
+
+| | 0.7.0 | Now |
+| --- | --- | --- |
+| Ready, s | 5.8, 6.4, 4.3 | 6.8, 6.6, 6.3 |
+| The copy, s | 3.9, 4.4, 2.3 | 5.1, 5.0, 4.4 |
+| The joiner's processor time, s | 15.4, 16.8, 12.7 | 15.3, 16.6, 16.6 |
+| The wave's p99 in the worst second, ms | 26, 18, 26 | 19, 14, 17 |
+
+The source's loop was under a third busy in five of the six, so its scan was not the limit there. Whether the joiner, the pacing or one part for each pass held the copy back is not known.
+Beside the source's own warm-up, three more restarts took 6.7, 6.3 and 11.3 s. Reads during a copy, and larger tables, were not timed.
+
+A profile of the joiner in the run of 23.6 s gave its appliers 3.4 s. Growing the hash index was a tenth of that, which sending each table's size first would save. Its compilers took 7.5 s, and its start 1.5 s.
+In another run, reviewing its memory in every pass was 7% of its loop. That is now done every 20 ms, and when a copy begins or ends.
 
 ## Losing a zone
 

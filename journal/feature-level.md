@@ -72,6 +72,30 @@ So it offers only version 4 and up, and reads the old node's versions from the t
 
 The simulator can no longer write old data by holding the level. `OldFolders` takes from a stopped node's folder what 0.4.0 did not store, and `scripts/test-upgrade` runs the real releases.
 
+## Dropping levels 4 and 5
+
+Four known issues of 0.7.0 began "below feature level 6", and none could be mended at those levels. So 0.8 runs only at levels 6 and 7, and speaks protocol versions 5 and 6.
+The design above stays, with the floor moved to 6: a stopped cluster's folders go straight there before their first election (`FolderMigration`), and the leader raises them to 7 as it does any others.
+
+**No single migration entry.** Three fixes needed a step for old data: the tables' ids, the mark for watches, and the comparison before the schema is sealed. A cluster at level 6 can hold such data as well as a folder of level 3,
+so the steps belong to the lock manager, and each looks at the stored state to see whether it is due. One entry for all would have tied a schema edit to a comparison that may wait for an operator.
+
+**Folders of 0.4.0 or earlier** have no lineage, and two bugs came from judging them once the others had gone on. Now they wait for every seat, or for `seats lost`, and a late one rejoins empty.
+The hard part was to tell a late seat from one that was present, and is merely the last to hear of the rise.
+
+| a seat is late if | why it lost, or won |
+| --- | --- |
+| It hears any migrated seat | Every seat but the first to rise does |
+| The sender's lineage has marks | Replaying an old log gives marks too |
+| It hears a process that it did not hear before the rise | If the power goes just after the first seat has stored the level, all the others are late, and the cluster loses its majority |
+| That, and the sender's configuration is newer than its own | Built, and failed `SeatsChangedBackTest`. Two late seats heard each other first, and one passed the level on to the other as to a fellow |
+| A migrated seat has a lock manager | Chosen. That proves a majority without it, so its disk can be spared. It follows a leaderless stranger only after 4.8 s, when the cluster plainly needs it |
+
+Real processes showed what the simulator had not: `seats lost` never reached a waiting node, since clients send nothing to one that names no cluster. It now names it once a majority is present and no older seat is heard.
+
+**Fixtures.** `scripts/test-upgrade` used to build five releases so that each could write its data. That data never changes, so it is now kept in `testing/fixtures`: six archives of 27 to 87 KB, with
+three folders, a backup and the rows of each release, and the brokers' tables of the last two. Only 0.7.0 is built. Held at level 4 or 5, it also stands in for the older running clusters and nodes.
+
 ## The rules as built in 0.4.0
 
 ### The feature level

@@ -52,6 +52,9 @@ One node then ran 4,000 admissions a second for 20 s, with both builds at the sa
 
 The guess was wrong, and the templates stay.
 
+One node of 0.8.0 was profiled at 25,000 admissions a second, on crowded cores. The HTTP threads had 57% of its time, and half of theirs was in the kernel: 13% writing answers, 10% waiting for sockets, 3% waking workers and 2% reading.
+Their largest parts in Java were writing the JSON (4%), the template (4%), decoding HTTP (4%) and the outline of the answer (2%). So trimming Java cannot halve the cost, and nothing was changed. Sharing fewer threads while the load is light would save wake-ups, and is untried.
+
 ## Memory
 
 HTTP has two pools of its own in the node's budget. Sharing the sessions' pools was the first idea, and it can deadlock: a large body holds the one permit for

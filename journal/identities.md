@@ -64,5 +64,5 @@ None of these was built. They were judged from the formats.
 ## Limits
 
 - A table that was made below level 5 has no `madeIn`, and a drop below level 5 leaves no tombstone.
-- After 256 drops [below level 6](bugs/a-forgotten-drop-is-assumed.md), a new table takes the oldest tombstone's version for `nameFreedAt`. A watch from before that, and so from before its table was made, ends as `dropped`, unless [the change log shows](bugs/a-watch-is-told-of-a-drop-that-never-was.md) that there was no such drop. Version `0.0` is exempt.
+- After 256 drops [below level 6](bugs/a-forgotten-drop-is-assumed.md), a new table takes the oldest tombstone's version for `nameFreedAt`. A watch from before that [gets a gap](bugs/a-watch-from-before-the-migration.md). Version `0.0` is exempt.
 - A bare version names no history. If every disk goes back in secret and an epoch is used again, a new watch cannot tell. Nor does the client attach to a lock manager whose registration is lower than one that it has seen, since that may be a [stray founder](bugs/h10-folder-from-before-the-cluster-grew.md).

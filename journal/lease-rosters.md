@@ -65,3 +65,57 @@ In one run each of `bench measure lease`, the rows were gone in 1.26 s against 1
 - Each step of a walk shuts the gate.
 - A listed lease's other rows wait while one of its deletes waits for a lock.
 - The map from lease to list is on the heap, at about 40 B for each lease and thread that has written under it.
+
+## A sweep that does not wait for its commits
+
+A lease of a million rows took 5.7 s to go beside ten million devices, and the aim was 0.1 s. Each 512 rows were listed by the loop, handed to a worker, and committed, before the next were listed. So a million rows took 2,000 round trips.
+
+The lock manager's tables run ahead of its log, so a listing need not wait for a commit. The loop now deletes the rows in the step that lists them, while they are in its cache, and sixteen steps may be uncommitted.
+Only deletes that meet a lock still go to a worker. A step stops the workers, so it is followed by a pause of 3 µs for each transaction since the last, up to 2 ms, and of at least a third of the step.
+
+Three nodes ran on eight crowded cores, with no other calls. Each cluster ended three leases of a million rows of 150 B, and the builds took turns. Times are seconds until a scan finds no row.
+
+| | 0.7.0 | now |
+| --- | --- | --- |
+| The first lease, on cold code | 3.2, 3.9, 3.7 | 1.8, 2.0, 1.8 |
+| The second, with a watch | 1.5, 1.3, 1.5 | 1.2, 1.4, 1.4 |
+| The third, with a watch | 1.4, 1.2, 1.3 | 0.9, 1.0, 1.0 |
+
+Every watch got its million deletes with no gap. On loopback a round trip is short, so warm code gains little. The gain grows with the round trip: 30,000 rows at 10 ms took 610 ms in the simulator, and now take under 200 (`LeaseTest.aSweepDoesNotWaitARoundTripForEachBatch`).
+Under the wave, `bench measure lease --nodes 3` took 2.0 s for its 250,000 rows against 4.7, in one run each on a very crowded machine. Ten million devices were not tried, nor was the cost to a wave at its peak.
+
+**The aim is missed.** Each row still costs a delete on every node.
+
+### A cheaper step
+
+The walk now loads 16 KiB of lines ahead, and looks at one byte of each row. A row that was just listed is not read again before its delete, and its key is hashed once. A step takes 1,024 rows.
+
+Three nodes of three cores ran the wave at 60,000 a second over ten million devices, on a quiet machine, with a profiler attached. Three leases of a million rows ended one after another, in one run.
+Their rows were gone after 2.7 s on cold code, and after 1.5 and 1.6 s with a watch that got every delete. The 5.7 s of 0.7.0 were measured elsewhere, and these changes were not timed apart from the last ones.
+
+The walk is about a third of the sweep's samples. It reads 2.6 GB, so on one thread it alone takes longer than the aim.
+
+### Why not one record
+
+With one record, readers would skip the rows of closed leases, and each node would reclaim them by itself. That was not built, because of what else must agree with it.
+
+| | it would need |
+| --- | --- |
+| Watches | They promise each delete with its old row, in version order, and brokers act on those. The deletes would all have the record's version, so a node would have to hold every watch while it finds the rows, in an order that all nodes share, and a watch could not resume inside that version. |
+| Counts, caps and checksums | Totals for each table and lease, kept by every write. Without them, even a scan for one row passes over a million. |
+| Undo | A write over a hidden row finds none, but a rollback past the record must bring the row back. |
+
+Hiding the rows but logging their deletes as now would be easy. A mirror and a read at the same version would then disagree, and a write over a hidden row would return no old row while its watchers saw one.
+What could work is an event that says "this lease has ended" for clients that ask for it, with the deletes made up on the node for the others.
+
+A second look found that the watches do not only make it hard. They set a price that no design avoids. If a read at some version misses a row, a watch must deliver that row's delete at or before that version.
+So if a million rows go at once, every watch of the table gets a million deletes before it gets any later change, and its node must find them all first. A broker would hear of no takeover for that long, just when a zone is lost. Today those changes come between the deletes.
+An event for the lease would spare that only to programs that keep every row and are rewritten for it.
+
+| also considered | why not |
+| --- | --- |
+| A reader that meets a row of a closed lease has it deleted first | Everything would agree, and a look-up would never see such a row. But followers would pass those reads to the lock manager at its busiest, and a scan or a count would wait for the whole sweep. |
+| A record for each range of hashes, which every node deletes by itself | It spares 30 B a row in the log, and every node would walk its heap. |
+| A note in each chunk of the large leases that it has | It spares the walk only for a lease whose rows were loaded together. A broker's are in every chunk. |
+
+What is left to gain without a change of meaning is to walk and delete on all of the workers' threads.

@@ -127,6 +127,41 @@ Notices therefore stay, for rows that are put back, for questions, for large cle
 The watch travels as a prefix that no key can have, so an older node refuses it and keeps the connection. With real processes, a broker of 0.5.0 and two new ones displaced each other 20 times in each of the nine pairings,
 on a cluster of 0.5.0 and on a new one. Every loser was told, and every winner stayed.
 
+### What is left in the broker
+
+A profile of the brokers, with three nodes on eight crowded cores, gave 11 µs for a transaction against 5 to 6 by hand. The young collections had 37% of that, against 23%. Probably each copies the live connections, and a registry both allocates more and keeps more for each.
+
+56167a340 finds a connection by the digits of its ID, where it used to build the ID again and compare. A damaged ID in a notice had also thrown in the listener. With one node, the brokers then took 2.0, 2.5 and 1.6 times the hand-written CPU time in three rounds, against 2.3, 2.4 and 1.9 before with three nodes.
+**That is no gain that can be told from the noise, and the aim of 90% is missed.** The watch alone leaves 85%, so no work in the broker can reach it.
+
+A node with any watch applies each entry at once, and gathers none. We guessed that this was most of a silent watch's cost. Five nodes ran the wave at 150,000 a second, and each had a silent watch in every other period of 2 s.
+
+| | CPU time of three plain followers, with a watch against without |
+| --- | --- |
+| As it is | 1.06, 1.04, 1.11 |
+| Entries are gathered unless a watch by key of a memory table has just had changes, and a record is searched for rewrites only if it touches a watched table | 1.02, 1.09, 1.06 |
+
+That showed no gain, on a crowded machine where entries gather anyway. It was a few lines, and has no commit.
+
+## Putting connections back in bulk
+
+Ten million devices had taken 41 s to come back after a reset, so we planned to put many back in each transaction. 89fe21ee7 did: up to 32 copies of the steps in one program, each of which wrote only if its ID was free. A contested ID, and each member of a transaction that failed, went on alone under the usual rule.
+
+`scripts/bench-reset 10000000 rows` ran on a quiet machine, with three nodes on 24 cores and nine registries on eight. The time runs from the first news of the new epoch until every listener has heard, and every row was then checked.
+
+| seconds | | | |
+| --- | --- | --- | --- |
+| 0.7.0, a transaction for each | 9.9 | 11.6 | 11.7 |
+| In bulk | 11.8 | 15.1 | 12.7 |
+
+**It lost, and was removed.** On a crowded machine, with one node and two million connections, the node's workers and loop used 9.7 s one by one, 14.8 s in eights and 10.7 s in 32s, in one run each.
+So the cost is in the rows, and not in the calls. The node loads the keys of a batch of calls ahead, but hardly any within a long program: waiting for a hash bucket became its largest cost.
+
+**The wrong guess** was that the 41 s were the registry's. They are those of the wave's own backlog, whose devices are admitted anew and have their users read from a cold disk. The registry checks no user when it puts a row back, and was already near the aim of 10 s.
+Bulk is worth another try only once a program's own keys are loaded ahead.
+
+What stays is in the broker. After a reset each connection with a session reads its row of `mqtt_sessions`. Those reads were one program each and had no bound. They now go 64 to a prepared call, eight calls at a time (`SessionReads`). That was not timed.
+
 ## Artemis
 
 Artemis has two hooks that could admit a client, and both block a thread of its one pool, which also delivers messages. During a failover that pool would fill.

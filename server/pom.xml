@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>twinlog-server</artifactId>
   <description>A Twinlog node</description>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-standby</artifactId>
     </dependency>
     <!-- An application gets these inside the jar, under other names. -->
     <dependency>

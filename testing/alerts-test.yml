@@ -97,6 +97,33 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The newest backup is 1d 3h 0m 0s old.
+  - name: a standby's link stops, and the primary has no lag
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_standby_lag_seconds{job="east"}', values: "NaN+0x20"}
+      - {series: 'twinlog_standby_lag_seconds{job="west"}', values: "0.2x10 60+60x10"}
+    alert_rule_test:
+      - {alertname: TwinlogStandbyBehind, eval_time: 9m, exp_alerts: []}
+      - alertname: TwinlogStandbyBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: page, job: west}
+            exp_annotations:
+              summary: A switch to this site would lose commits. `twinlog standby status` says why it is behind.
+  - name: a restored cluster gets its first backup after half an hour
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_backup_age_seconds{kind="continuous"}', values: "NaN+0x40"}
+      - {series: 'twinlog_backup_age_seconds{kind="full"}', values: "Inf+0x29 0+60x10"}
+    alert_rule_test:
+      - alertname: TwinlogBackupNeeded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The cluster has had no backup since it was restored. Take one, or start `twinlog backup --follow` in a new folder.
+      - {alertname: TwinlogBackupOld, eval_time: 6m, exp_alerts: []}
+      - {alertname: TwinlogBackupNeeded, eval_time: 31m, exp_alerts: []}
   - name: five of nine seats in one rack, until one moves
     interval: 1m
     input_series:
@@ -112,3 +139,16 @@ tests:
             exp_annotations:
               summary: The cluster stops if rack a goes down, since it holds half of the seats or more.
       - {alertname: TwinlogRackHoldsTooManySeats, eval_time: 20m, exp_alerts: []}
+  - name: a disk fills, and is freed
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_disk_size_bytes{instance="n1"}', values: "100x30"}
+      - {series: 'twinlog_disk_free_bytes{instance="n1"}', values: "9x15 50x15"}
+    alert_rule_test:
+      - alertname: TwinlogDiskNearlyFull
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: n1}
+            exp_annotations:
+              summary: The disk of n1 has under a tenth free. `twinlog table list` has the tables' sizes.
+      - {alertname: TwinlogDiskNearlyFull, eval_time: 20m, exp_alerts: []}

@@ -171,7 +171,9 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
   });
 
   test("a dead broker's will is published once, though two brokers wait to have it judged", async () => {
-    await site.connectPatiently(west.port, "gate", { will: { topic: "siren", payload: Buffer.from("gone") } });
+    const gate = await site.connectPatiently(west.port, "gate", {
+      will: { topic: "siren", payload: Buffer.from("gone") },
+    });
     const stored = await west.persistence.getWill({ id: "gate" });
     /** @param {any} broker */
     const sweepOn = async (broker, will = { ...stored }) => {
@@ -184,6 +186,9 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
       published.filter((line) => line.startsWith("siren")),
       ["siren gone"],
     );
+    // The store leaves a rejection unhandled if its connection closes while it deletes a will.
+    await gate.endAsync();
+    await until(async () => !(await west.persistence.getWill({ id: "gate" })));
   });
 
   test("a connection whose session has ended closes without its agent, and so acknowledges nothing for the next", async () => {

@@ -81,6 +81,14 @@ export class Program {
   }
 }
 
+/** Has a broker serve a free port. @param {import("aedes").Aedes} broker */
+export async function serve(broker) {
+  const server = createServer((socket) => broker.handle(socket)).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  broker.on("closed", () => server.close());
+  return /** @type {import("node:net").AddressInfo} */ (server.address()).port;
+}
+
 /** A cluster on loopback, with the brokers and devices around it. */
 export class Site {
   folder = mkdtempSync(join(tmpdir(), "twinlog-"));
@@ -128,6 +136,14 @@ export class Site {
     const program = new Program(command, { ...this.#env, ...env });
     this.#cleanUps.push(() => program.stop());
     return program;
+  }
+
+  /** @param {string[]} flags */
+  async startRedis(...flags) {
+    const address = { host: "127.0.0.1", port: await freePort() };
+    const command = ["redis-server", "--bind", address.host, "--port", `${address.port}`, "--save", "", ...flags];
+    await this.start(command).printed("Ready to accept");
+    return address;
   }
 
   /** @param {string} broker */

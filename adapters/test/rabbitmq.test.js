@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import amqp from "amqplib";
 import { freePort, Site, until } from "./harness.js";
 
 /** Debian's /usr/sbin/rabbitmq-server would change to the system's user and folders. */
@@ -10,12 +11,24 @@ const server = process.env.RABBITMQ_SERVER ?? "/usr/lib/rabbitmq/bin/rabbitmq-se
 describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => {
   const site = new Site();
   let port = 0;
+  let amqpPort = 0;
   let agentPort = 0;
+  let managementPort = 0;
+  /** @type {import("./harness.js").Program} */
+  let agent;
+
+  async function startAgent() {
+    const addresses = ["--http", `127.0.0.1:${agentPort}`, "--management", `127.0.0.1:${managementPort}`];
+    agent = await site.startAgent("rabbit", ...addresses);
+    await until(() => fetch(`http://127.0.0.1:${agentPort}/`).catch(() => false));
+  }
 
   async function startRabbitMq() {
     const settings = [
-      "listeners.tcp = none",
+      `listeners.tcp.1 = 127.0.0.1:${amqpPort}`,
       `mqtt.listeners.tcp.1 = 127.0.0.1:${port}`,
+      "management.tcp.ip = 127.0.0.1",
+      `management.tcp.port = ${managementPort}`,
       "mqtt.allow_anonymous = false",
       "auth_backends.1 = http",
       "auth_http.http_method = post",
@@ -24,7 +37,7 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
       ),
     ];
     writeFileSync(join(site.folder, "rabbitmq.conf"), settings.join("\n") + "\n");
-    writeFileSync(join(site.folder, "plugins"), "[rabbitmq_mqtt,rabbitmq_auth_backend_http].");
+    writeFileSync(join(site.folder, "plugins"), "[rabbitmq_mqtt,rabbitmq_auth_backend_http,rabbitmq_management].");
     const env = {
       HOME: site.folder,
       ERL_EPMD_ADDRESS: "127.0.0.1",
@@ -43,11 +56,14 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
 
   before(async () => {
     port = await freePort();
+    amqpPort = await freePort();
     agentPort = await freePort();
+    managementPort = await freePort();
     const startTwinlog = async () => {
       await site.up(1);
-      await site.startAgent("rabbit", "--http", `127.0.0.1:${agentPort}`);
+      await startAgent();
       await site.twinlog("users import - --format artemis --encoding UTF-8", "ada=key\nbob=key\ncat=pä s+;%&\n");
+      await site.twinlog("users add operator --roles administrator", "key");
       await site.twinlog("put mqtt_policies subject=user:bob publish=own/%c/# subscribe=own/%c/#,v1.2/+");
     };
     await Promise.all([startRabbitMq(), startTwinlog()]);
@@ -72,6 +88,17 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await assert.rejects(site.connect(port, "d1", cat), { code: 4 });
     await site.twinlog("users disable cat");
     await assert.rejects(site.connect(port, "c3", cat), { code: 4 });
+  });
+
+  test("a banned client ID is refused, and an operator sees why", async () => {
+    const lastRefusal = async () => JSON.parse(await site.twinlog("devices show barred --json")).lastRefusal.reason;
+    await assert.rejects(site.connect(port, "barred", { password: "wrong" }), { code: 4 });
+    assert.equal(await lastRefusal(), "wrong_password");
+    await site.twinlog("devices ban barred");
+    await until(async () => !(await site.connect(port, "barred").catch(() => null)));
+    assert.equal(await lastRefusal(), "banned");
+    await site.twinlog("devices unban barred");
+    await until(() => site.connect(port, "barred").catch(() => null));
   });
 
   test("a device has its own topics, and no others", async () => {
@@ -153,7 +180,7 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await (await site.connect(port, `to-${id}`)).publishAsync(`orders/${id}`, "queued", { qos: 1 });
   }
 
-  test("a client ID passes only to a user with a pattern for it, or with the topics of the last one", async () => {
+  test("a client ID passes only to a user with a pattern for it, or with no session and the topics of the last one", async () => {
     await leaveSession("pump");
     await assert.rejects(site.connect(port, "pump", { username: "bob", clean: false }), { code: 4 });
     const device = await site.connect(port, "pump", { clean: false });
@@ -161,6 +188,8 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await until(() => device.received.includes("orders/pump queued"));
 
     await site.twinlog("users import - --format artemis", "peer=key\nheir=key\n");
+    await assert.rejects(site.connect(port, "pump", { username: "peer", clean: false }), { code: 4 });
+    await (await site.connect(port, "pump")).endAsync();
     await site.connect(port, "pump", { username: "peer" });
     await site.twinlog("put mqtt_policies subject=user:heir subscribe=%u/#");
     await site.twinlog("users disable peer");
@@ -214,15 +243,236 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.deepEqual([await logIn("x%FF"), await logIn("x%EF%BF%BD")], ["deny", "allow"]);
   });
 
-  test(
-    "a session whose ID has no record is kept from other users",
-    { todo: "journal/bugs/an-unrecorded-rabbitmq-session-is-open-to-others.md" },
-    async () => {
-      await leaveSession("valve");
-      await site.twinlog("delete mqtt_last_users client=valve vhost=/");
-      await assert.rejects(site.connect(port, "valve", { username: "bob", clean: false }), { code: 4 });
-    },
-  );
+  /** @type {(method: string, path: string, body?: object, user?: string) => Promise<Response>} */
+  const manage = (method, path, body, user = "operator") =>
+    fetch(`http://127.0.0.1:${managementPort}/api/${path}`, {
+      method,
+      headers: { authorization: `Basic ${btoa(`${user}:key`)}`, "content-type": "application/json" },
+      body: body && JSON.stringify(body),
+    });
+
+  /** @type {(id: string) => string} */
+  const stampsPath = (id) => `bindings/%2F/e/amq.match/q/mqtt-subscription-${id}qos1`;
+
+  /** @param {string} id */
+  const stampsOf = async (id) =>
+    /** @type {{ properties_key: string }[]} */ (await (await manage("GET", stampsPath(id))).json());
+
+  /** Makes it a session from before stamps. @param {string} id */
+  async function removeStamp(id) {
+    const [stamp] = await stampsOf(id);
+    assert.ok((await manage("DELETE", `${stampsPath(id)}/${stamp.properties_key}`)).ok);
+  }
+
+  test("a session stays with its owner when a restore or another RabbitMQ has changed the record", async () => {
+    await leaveSession("drill");
+    await site.twinlog("users add twin", "key");
+    await site.twinlog("update mqtt_last_users client=drill vhost=/ user=twin");
+    await assert.rejects(site.connect(port, "drill", { username: "twin", clean: false }), { code: 4 });
+    const device = await site.connect(port, "drill", { clean: false });
+    await device.subscribeAsync("orders/drill", { qos: 1 });
+    await until(() => device.received.includes("orders/drill queued"));
+  });
+
+  test("a session whose ID has no record goes only to its heir", async () => {
+    await leaveSession("valve");
+    await site.twinlog("delete mqtt_last_users client=valve vhost=/");
+    await removeStamp("valve");
+    for (const username of ["bob", "ada"]) {
+      for (const clean of [false, true])
+        await assert.rejects(site.connect(port, "valve", { username, clean }), { code: 4 });
+    }
+    await site.twinlog("sessions assign --user ada --prefix valve");
+    await assert.rejects(site.connect(port, "valve", { username: "bob", clean: false }), { code: 4 });
+    const device = await site.connect(port, "valve", { clean: false });
+    await device.subscribeAsync("orders/valve", { qos: 1 });
+    await until(() => device.received.includes("orders/valve queued"));
+  });
+
+  test("an agent that starts marks such sessions for other agents, and renews the record of an absent device", async () => {
+    await leaveSession("found");
+    await leaveSession("absent");
+    await removeStamp("absent");
+    await agent.stop();
+    await site.twinlog("delete mqtt_last_users client=found vhost=/");
+    await site.twinlog("update mqtt_last_users client=absent vhost=/ day=1");
+    await startAgent();
+    const record = (/** @type {string} */ id) =>
+      site.twinlog(`get mqtt_last_users client=${id} vhost=/ --json`).catch(() => "");
+    await until(async () => (await record("found")).includes('"user":""'));
+    await until(async () => /"user":"ada","day":\d{5}/.test(await record("absent")));
+    await until(async () => (await stampsOf("absent")).length === 1);
+  });
+
+  /** Each takes something from the user `NAME`, and gives it back. */
+  const losses = {
+    disabling: ["users disable NAME", "users enable NAME"],
+    role: ["users change NAME --roles other", "users change NAME --roles pumps"],
+    password: ["users password NAME --generate", "users password NAME"],
+    topic: ["permissions deny a/b --publish --user NAME", "permissions remove a/b --publish --deny --user NAME"],
+  };
+
+  /** @param {string} username */
+  async function connectNewUser(username) {
+    await site.twinlog(`users add ${username} --roles pumps`, "key");
+    return site.connect(port, username, { username });
+  }
+
+  /** @type {(command: string, username: string) => Promise<string>} */
+  const runFor = (command, username) => site.twinlog(command.replace("NAME", username), "key");
+
+  for (const [loss, [take, giveBack]] of Object.entries(losses)) {
+    test(`a loss closes the user's connections, and no later one: ${loss}`, async () => {
+      const username = `live/${loss}`;
+      const bystander = await site.connect(port, `by-${loss}`);
+      const device = await connectNewUser(username);
+      await runFor(take, username);
+      await until(() => !device.connected);
+      await runFor(giveBack, username);
+      const later = await site.connect(port, username, { username });
+      await awaitAnotherClosing(`after-${loss}`);
+      assert.deepEqual([bystander.connected, later.connected], [true, true]);
+    });
+  }
+
+  /** The agent has then dealt with all earlier changes. @param {string} username */
+  async function awaitAnotherClosing(username) {
+    const device = await connectNewUser(username);
+    await site.twinlog(`users remove ${username}`);
+    await until(() => !device.connected);
+  }
+
+  test("so does one that was undone while the agent was down", async () => {
+    const bystander = await connectNewUser("bystander");
+    const devices = await Promise.all(Object.keys(losses).map((loss) => connectNewUser(`away-${loss}`)));
+    await agent.stop();
+    for (const [loss, commands] of Object.entries(losses)) {
+      for (const command of loss === "topic" ? commands.slice(0, 1) : commands) await runFor(command, `away-${loss}`);
+    }
+    await startAgent();
+    await until(() => devices.every((device) => !device.connected));
+    await awaitAnotherClosing("after-restart");
+    assert.ok(bystander.connected);
+  });
+
+  /**
+   * Resumes a session, and gives what it has got by the time that a last message comes.
+   * @type {(username: string, topics: string[]) => Promise<string[]>}
+   */
+  async function receivedBy(username, topics) {
+    const sender = await site.connect(port, `to-${username}`);
+    for (const topic of [...topics, "last"]) await sender.publishAsync(topic, "7", { qos: 1 });
+    const device = await site.connect(port, username, { username, clean: false });
+    await device.subscribeAsync("last", { qos: 1 });
+    await until(() => device.received.includes("last 7"));
+    return device.received;
+  }
+
+  /** @type {(username: string, filters: string[]) => ReturnType<Site["connect"]>} */
+  async function subscribeNewUser(username, filters) {
+    await site.twinlog(`users add ${username}`, "key");
+    await site.twinlog(`put mqtt_policies subject=user:${username} subscribe=last,${filters.join(",")}`);
+    const device = await site.connect(port, username, { username, clean: false });
+    await device.subscribeAsync([...filters, "last"], { qos: 1 });
+    return device;
+  }
+
+  test("a stored session loses the subscriptions that its user has lost, and keeps the rest", async () => {
+    await (await subscribeNewUser("stored", ["pay/#", "news/#"])).endAsync();
+    await site.twinlog("put mqtt_policies subject=user:stored subscribe=last,news/#");
+    await agent.printed(`The subscription of "stored" to "pay.#" has ended`);
+    assert.deepEqual(await receivedBy("stored", ["pay/x", "news/x"]), ["news/x 7", "last 7"]);
+  });
+
+  test("so does one whose user is disabled", async () => {
+    await (await subscribeNewUser("resting", ["/", "//", "pay/#", "news/#"])).endAsync();
+    await site.twinlog("users disable resting");
+    await site.twinlog("put mqtt_policies subject=user:resting subscribe=last,news/#");
+    for (const key of [".", "..", "pay.#"]) await agent.printed(`The subscription of "resting" to "${key}" has ended`);
+    await site.twinlog("users enable resting");
+    assert.deepEqual(await receivedBy("resting", ["/", "//", "pay/x", "news/x"]), ["news/x 7", "last 7"]);
+  });
+
+  test("a session's new user gets only the subscriptions that it may have", async () => {
+    await site.twinlog("users add taker --client-ids taker", "key");
+    await site.twinlog("put mqtt_policies subject=user:taker subscribe=last,news/#");
+    const former = await site.connect(port, "taker", { clean: false });
+    await former.subscribeAsync(["pay/#", "news/#", "last"], { qos: 1 });
+    await former.endAsync();
+    await (await site.connect(port, "taker", { username: "taker", clean: false })).endAsync();
+    assert.deepEqual(await receivedBy("taker", ["pay/x", "news/x"]), ["news/x 7", "last 7"]);
+    await assert.rejects(site.connect(port, "taker", { clean: false }), { code: 4 });
+  });
+
+  test("a device cannot keep a subscription by repeating it until it is closed", async () => {
+    const device = await subscribeNewUser("eager", ["pay/#"]);
+    const repeats = setInterval(() => device.unsubscribe("pay/#").subscribe("pay/#", { qos: 1 }), 10);
+    await site.twinlog("put mqtt_policies subject=user:eager subscribe=last");
+    await until(() => !device.connected).finally(() => clearInterval(repeats));
+    const path = "bindings/%2F/e/amq.topic/q/mqtt-subscription-eagerqos1";
+    await until(async () => !(await (await manage("GET", path)).text()).includes("pay.#"));
+  });
+
+  test("a new role closes its user's connections only if it takes something away", async () => {
+    await site.twinlog("put mqtt_policies subject=role:barred denySubscribe=%c/#");
+    await site.twinlog("put mqtt_policies subject=role:confined subscribe=news/#");
+    await awaitAnotherClosing("before-roles");
+    const roles = ["barred", "confined", "plain"];
+    const devices = await Promise.all(roles.map((role) => connectNewUser(`gets-${role}`)));
+    await Promise.all(roles.map((role) => site.twinlog(`users change gets-${role} --roles pumps,${role}`)));
+    await until(() => !devices[0].connected && !devices[1].connected);
+    await awaitAnotherClosing("after-roles");
+    assert.ok(devices[2].connected);
+  });
+
+  test("a shorter name ends the subscriptions that now lie within it", async () => {
+    await Promise.all([site.twinlog("users add zoe.b", "key"), site.twinlog("users add eu --tenant co.eu", "key")]);
+    for (const [username, own] of Object.entries({ "zoe.b": "zoe.b/#", eu: "co.eu/#" })) {
+      await site.twinlog(`put mqtt_policies subject=user:${username} subscribe=${own}`);
+      const device = await site.connect(port, username, { username, clean: false });
+      await device.subscribeAsync(own, { qos: 1 });
+      await site.twinlog(username === "eu" ? "users add head --tenant co" : "users add zoe", "key");
+      await until(() => !device.connected);
+      await agent.printed(`The subscription of "${username}" to "${own.replace("/", ".")}" has ended`);
+    }
+  });
+
+  for (const moment of ["down", "back"]) {
+    test(`a shorter name closes a publisher from before a restart, if it comes while the agent is ${moment}`, async () => {
+      const owners = [
+        [`${moment}.b`, "%u/#", "none", `${moment}.b/x`],
+        [`${moment}-eu`, "%t/#", `${moment}-co.eu`, `${moment}-co.eu/x`],
+        [`${moment}.c`, "news/#", `${moment}-co.us`, "news/x"],
+        [`${moment}-free.b`, "%u/#", "none", `${moment}-free.b/x`],
+      ];
+      const devices = [];
+      for (const [username, rule, tenant] of owners) {
+        await site.twinlog(`users add ${username} --tenant ${tenant}`, "key");
+        await site.twinlog(`put mqtt_policies subject=user:${username} publish=${rule}`);
+      }
+      await awaitAnotherClosing(`before-${moment}`);
+      for (const [username, , , topic] of owners) {
+        const device = await site.connect(port, `p${devices.length}-${moment}`, { username });
+        await device.publishAsync(topic, "7", { qos: 1 });
+        devices.push(device);
+      }
+      const [byUser, byTenant, ...bystanders] = devices;
+      await agent.stop();
+      if (moment === "back") await startAgent().then(() => awaitAnotherClosing("once-back"));
+      await site.twinlog(`users add ${moment} --tenant ${moment}-co`, "key");
+      if (moment === "down") await startAgent();
+      await until(() => !byUser.connected && !byTenant.connected);
+      await awaitAnotherClosing(`after-${moment}`);
+      assert.ok(bystanders.every((device) => device.connected));
+    });
+  }
+
+  test("confining a user to every topic keeps it connected", async () => {
+    const device = await connectNewUser("harmless");
+    await site.twinlog("put mqtt_policies subject=user:harmless publish=# subscribe=#");
+    await awaitAnotherClosing("after-harmless");
+    assert.ok(device.connected);
+  });
 
   test("the first question after a shorter name was added knows of it", async () => {
     await site.twinlog("users add fay.b", "key");
@@ -244,23 +494,143 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.equal(await askToBind("ops", "#"), "allow");
     const queue = "resource?username=wide&resource=queue&permission=read&name=";
     assert.equal(await (await ask(`${queue}mqtt-subscription-o1qos1`)).text(), "deny");
-    assert.equal(await (await ask(`${queue}invoices`)).text(), "allow");
+    assert.equal(await (await ask(`${queue}invoices`)).text(), "deny");
   });
 
-  test(
-    "a wildcard gets no $ topic that no permission named when it was bound",
-    { todo: "journal/bugs/rabbitmq-wildcards-get-unnamed-dollar-topics.md" },
-    async () => {
-      await site.twinlog("delete mqtt_policies subject=user:ops");
-      await until(async () => (await askToBind("gus", "*.level")) === "allow");
-      const device = await site.connect(port, "g1", { username: "gus" });
-      await device.subscribeAsync("+/level", { qos: 1 });
-      const sender = await site.connect(port, "g2");
-      for (const topic of ["$new/level", "tank/level"]) await sender.publishAsync(topic, "7", { qos: 1 });
-      await until(() => device.received.includes("tank/level 7"));
-      assert.deepEqual(device.received, ["tank/level 7"]);
-    },
-  );
+  /** @type {(user: string, key: string, headers?: object) => Promise<Response>} */
+  const publishByAmqp = (user, key, headers = {}) => {
+    const message = { routing_key: key, properties: { headers }, payload: "7", payload_encoding: "string" };
+    return manage("POST", "exchanges/%2F/amq.topic/publish", message, user);
+  };
+
+  /** The keys of what a user gets from a queue. @type {(queue: string, user?: string) => Promise<string[]>} */
+  async function takeFrom(queue, user = "wide") {
+    const wish = { count: 10, ackmode: "ack_requeue_false", encoding: "auto" };
+    const answer = await manage("POST", `queues/%2F/${queue}/get`, wish, user);
+    const messages = /** @type {{ routing_key: string }[]} */ (answer.ok ? await answer.json() : []);
+    return messages.map((message) => message.routing_key);
+  }
+
+  test("a user with # cannot read a queue that gets a $ topic of others", async () => {
+    await site.twinlog("users change wide --roles management");
+    await manage("PUT", "exchanges/%2F/relay", { type: "fanout" });
+    for (const queue of ["direct", "relayed", "plain"]) await manage("PUT", `queues/%2F/${queue}`, { durable: true });
+    const bindings = { "q/direct": "$ops.#", "e/relay": "*.status", "q/plain": "pump.#" };
+    for (const [target, key] of Object.entries(bindings)) {
+      await manage("POST", `bindings/%2F/e/amq.topic/${target}`, { routing_key: key });
+    }
+    await manage("POST", "bindings/%2F/e/relay/q/relayed", {});
+    for (const key of ["$ops.status", "pump.level"]) assert.ok((await publishByAmqp("operator", key)).ok);
+    const taken = [await takeFrom("direct"), await takeFrom("relayed"), await takeFrom("plain")];
+    assert.deepEqual(taken, [[], [], []]);
+    assert.deepEqual(await takeFrom("plain", "operator"), ["pump.level"]);
+  });
+
+  test("nor one that has got such a topic before", async () => {
+    await manage("DELETE", "exchanges/%2F/relay");
+    assert.deepEqual(await takeFrom("relayed"), []);
+  });
+
+  test("nor publish to one by the header CC", async () => {
+    const device = await site.connect(port, "o2", { username: "ops" });
+    await device.subscribeAsync(["$ops/#", "after-cc"], { qos: 1 });
+    await publishByAmqp("wide", "harmless", { CC: ["$ops.status"] });
+    await publishByAmqp("operator", "after-cc");
+    await until(() => device.received.includes("after-cc 7"));
+    assert.deepEqual(device.received, ["after-cc 7"]);
+  });
+
+  test("nor through an exchange of its own", async () => {
+    await manage("PUT", "exchanges/%2F/detour", { type: "fanout" });
+    await manage("POST", "bindings/%2F/e/detour/e/amq.topic", {});
+    const message = { routing_key: "$ops.status", properties: {}, payload: "7", payload_encoding: "string" };
+    assert.equal((await manage("POST", "exchanges/%2F/detour/publish", message, "wide")).ok, false);
+  });
+
+  test("a user that is not confined cannot wait at an unnamed $ topic for one with #", async () => {
+    assert.equal(await askToBind("ada", "$unnamed.#"), "deny");
+    assert.equal(await askToBind("ada", "$ops.status"), "allow");
+  });
+
+  /** Gives a new user every topic so far, and has it consume the queue of its name. @param {string} username */
+  async function consumeAs(username) {
+    await site.twinlog(`users add ${username} --roles management`, "key");
+    await site.twinlog(`put mqtt_policies subject=user:${username} publish=#,$ops/# subscribe=#,$ops/#`);
+    const connection = await amqp.connect({ hostname: "127.0.0.1", port: amqpPort, username, password: "key" });
+    const consumer = { isOpen: true, keys: /** @type {string[]} */ ([]) };
+    connection.on("error", () => {}).on("close", () => (consumer.isOpen = false));
+    const channel = await connection.createChannel();
+    await channel.assertQueue(username);
+    await channel.consume(username, (message) => consumer.keys.push(message?.fields.routingKey ?? ""), { noAck: true });
+    await manage("POST", `bindings/%2F/e/amq.topic/q/${username}`, { routing_key: "#" });
+    await publishByAmqp(username, "$ops.status");
+    await until(() => consumer.keys.length > 0);
+    return consumer;
+  }
+
+  test("a consumer with every $ topic is closed before a new one is used, whose messages outlast its permission", async () => {
+    const consumer = await consumeAs("app");
+    await site.twinlog("users add auditor", "key");
+    await site.twinlog("put mqtt_policies subject=user:auditor publish=$audit/#");
+    await (await site.connect(port, "a1", { username: "auditor" })).publishAsync("$audit/x", "7", { qos: 1 });
+    await until(() => !consumer.isOpen || consumer.keys.length > 1);
+    assert.deepEqual(consumer.keys, ["$ops.status"]);
+
+    await site.twinlog("delete mqtt_policies subject=user:auditor");
+    await manage("DELETE", "bindings/%2F/e/amq.topic/q/app/%2523");
+    await until(async () => (await askToBind("app", "#")) === "allow");
+    assert.deepEqual(await takeFrom("app", "app"), []);
+    assert.deepEqual(await takeFrom("app", "operator"), ["$audit.x"]);
+    await manage("DELETE", "bindings/%2F/e/amq.match/e/amq.match/%2524audit");
+  });
+
+  test("it is also closed for a permission that came while the agent was down", async () => {
+    await site.twinlog("users add checker", "key");
+    const consumer = await consumeAs("early-app");
+    await awaitAnotherClosing("before-audit");
+    assert.ok(consumer.isOpen);
+    await agent.stop();
+    await site.twinlog("put mqtt_policies subject=user:checker publish=$audit/#");
+    await startAgent();
+    await (await site.connect(port, "a2", { username: "checker" })).publishAsync("$audit/x", "7", { qos: 1 });
+    await until(() => !consumer.isOpen || consumer.keys.length > 1);
+    assert.deepEqual(consumer.keys, ["$ops.status"]);
+    for (const user of ["checker", "app", "early-app"]) await site.twinlog(`delete mqtt_policies subject=user:${user}`);
+  });
+
+  test("a wildcard gets no $ topic that no permission names", async () => {
+    await site.twinlog("delete mqtt_policies subject=user:ops");
+    await until(async () => (await askToBind("gus", "*.level")) === "allow");
+    const device = await site.connect(port, "g1", { username: "gus" });
+    await device.subscribeAsync("+/level", { qos: 1 });
+    const sender = await site.connect(port, "g2");
+    let isAcknowledged = false;
+    sender.publish("$new/level", "7", { qos: 1 }, (error) => (isAcknowledged = !error));
+    await until(() => isAcknowledged || !sender.connected);
+    await (await site.connect(port, "g3")).publishAsync("tank/level", "7", { qos: 1 });
+    await until(() => device.received.includes("tank/level 7"));
+    assert.deepEqual(device.received, ["tank/level 7"]);
+  });
+
+  test("nor one that a permission names only after it was bound", async () => {
+    const device = await subscribeNewUser("early", ["+/depth"]);
+    await site.twinlog("users add brief", "key");
+    await site.twinlog("put mqtt_policies subject=user:brief subscribe=+/depth");
+    const clean = await site.connect(port, "brief", { username: "brief" });
+    await clean.subscribeAsync("+/depth", { qos: 1 });
+    await site.twinlog("put mqtt_policies subject=user:ops publish=$late/#");
+    await (await site.connect(port, "o1", { username: "ops" })).publishAsync("$late/depth", "7", { qos: 1 });
+    await until(() => !device.connected && !clean.connected);
+    assert.deepEqual([device.received, clean.received, await receivedBy("early", [])], [[], [], ["last 7"]]);
+  });
+
+  test("the records of client IDs outlast the last step of an upgrade", async () => {
+    await leaveSession("kept");
+    await site.twinlog("brokers finish-upgrade");
+    await assert.rejects(site.connect(port, "kept", { username: "peer", clean: false }), { code: 4 });
+    assert.ok((await site.connect(port, "kept", { clean: false })).hadSession);
+    await site.connect(port, "new-after-upgrade");
+  });
 
   test("no connection is kept alive for RabbitMQ to queue questions on", async () => {
     assert.equal((await ask("vhost?username=ada")).headers.get("connection"), "close");
@@ -270,10 +640,15 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await site.twinlog("users add j.doe --tenant doe.org --roles old", "key");
     await site.twinlog("put mqtt_policies subject=user:j.doe publish=%t/%u/#");
     const device = await site.connect(port, "j1", { username: "j.doe" });
-    await site.twinlog("users change j.doe --roles new");
-    // This has the agent read the change, and no more.
-    await assert.rejects(site.connect(port, "j2", { username: "j.doe", password: "wrong" }), { code: 4 });
+    await site.twinlog("users add k.doe --tenant doe.org --roles old", "key");
+    await site.connect(port, "k1", { username: "k.doe" });
+    for (const [username, roles] of Object.entries({ "j.doe": "old,new", "k.doe": "new" })) {
+      await site.twinlog(`users change ${username} --roles ${roles}`);
+      // This has the agent read the change, and no more.
+      await assert.rejects(site.connect(port, "j2", { username, password: "wrong" }), { code: 4 });
+    }
     await site.cluster("down");
+    assert.equal(await askToBind("k.doe", "x"), "allow");
     let isAcknowledged = false;
     device.publish("doe.org/j.doe/x", "yes", { qos: 1 }, (error) => (isAcknowledged = !error));
     await until(() => isAcknowledged || !device.connected);

@@ -8,11 +8,14 @@ import { after, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { SessionWrites } from "../aedes/src/session-writes.js";
 import { hideStamps, joinStore, stampsOf } from "../aedes/src/sessions.js";
+import { refuseUnsafeSharing } from "../aedes/src/shared-stores.js";
 import { freePort, Program, until } from "./harness.js";
 
 const require = createRequire(import.meta.url);
-/** @type {any[]} */
-const [inRedis, Redis] = ["aedes-persistence-redis", "ioredis"].map((name) => require(name));
+/** @type {any} */
+const Redis = require("ioredis");
+/** @type {(options: object, release?: string) => any} */
+const inRedis = (options, release = "") => require(`aedes-persistence-redis${release}`)(options);
 
 /** Set for what happens while a write is held up. */
 const isMeanwhile = new AsyncLocalStorage();
@@ -21,14 +24,12 @@ const kinds = [
   { kind: "a Redis that runs scripts", forbidden: [] },
   { kind: "a Redis that forbids scripts", forbidden: ["-eval"] },
   { kind: "a Redis cluster", forbidden: [], isCluster: true },
-  {
-    kind: "a Redis that forbids scripts and transactions",
-    forbidden: ["-eval", "-@transaction"],
-    todo: "journal/bugs/a-store-without-scripts-takes-a-late-discard.md",
-  },
+  { kind: "a Redis that runs scripts, by release 12 of its store", forbidden: [], release: "-12" },
+  { kind: "a Redis that forbids scripts and transactions", forbidden: ["-eval", "-@transaction"], isUnsafe: true },
+  { kind: "a Redis cluster that forbids scripts", forbidden: ["-eval"], isCluster: true, isUnsafe: true },
 ];
 
-for (const { kind, forbidden, isCluster, todo } of kinds)
+for (const { kind, forbidden, isCluster, isUnsafe, release = "" } of kinds)
   describe(`With sessions in ${kind}`, { timeout: 600_000 }, () => {
     /** @type {Program} */
     let server;
@@ -50,7 +51,7 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
     async function startBroker(port, mq) {
       const [address, keyPrefix] = [{ host: "127.0.0.1", port }, "mqtt:"];
       const redis = isCluster ? new Redis.Cluster([address], { keyPrefix }) : new Redis({ ...address, keyPrefix });
-      const store = inRedis({ conn: redis, cluster: isCluster });
+      const store = inRedis({ conn: redis, cluster: isCluster }, release);
       // As a minifier would.
       Object.defineProperty(store.asyncPersistence.constructor, "name", { value: "a" });
       /** @type {any} */
@@ -169,6 +170,20 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
       assert.deepEqual([await joinStore(store, "east"), await stampsOf(store, "unheard")], [["east"], ["new"]]);
     });
 
+    test(`a second broker is ${isUnsafe ? "refused" : "let in"}`, async () => {
+      await refuseUnsafeSharing(store, "east", []);
+      const joined = refuseUnsafeSharing(other.store, "west", []);
+      await (isUnsafe ? assert.rejects(joined, /west cannot share its store with east/) : joined);
+      await refuseUnsafeSharing(store, "east", []);
+    });
+
+    test("a message is queued if any filter that it matched is still stored", async () => {
+      await begin("overlapping", "old");
+      const recipients = ["+", "news", "#"].map((topic) => ({ clientId: "overlapping", topic }));
+      await store.outgoingEnqueueCombi(recipients, newMessage());
+      assert.notDeepEqual(await queueOf("overlapping"), []);
+    });
+
     test("a stamp that the store has lost comes back with the next subscription, but not into another session", async () => {
       await begin("succeeded", "new");
       await store.addSubscriptions(connected("forgotten", "old"), [{ topic: "news", qos: 2 }]);
@@ -179,7 +194,8 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
       assert.deepEqual([await stampsOf(store, "forgotten"), await stampsOf(store, "succeeded")], [["old"], ["new"]]);
     });
 
-    test("an unreleased message of QoS 2 counts only in its own session", async () => {
+    test("an unreleased message of QoS 2 counts only in its own session", async (t) => {
+      if (store.cleanIncoming) return t.skip("this store ends them with their session");
       const [first, resumed, next, clean] = ["old", "old", "new", ""].map((stamp) => {
         const client = { id: "sender" };
         if (stamp) writes.keepStamped(client, stamp);
@@ -262,9 +278,9 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
       message: sendTo,
       subscription: (id) => store.addSubscriptions(connected(id, "old"), [{ topic: "more", qos: 2 }]),
     };
-    for (const [name, write] of Object.entries(lateWrites)) {
+    for (const [name, write] of isUnsafe ? [] : Object.entries(lateWrites)) {
       const topic = name === "message" ? "other" : "news";
-      test(`a ${name} that is held up at any step spares the next session`, { todo }, (t) =>
+      test(`a ${name} that is held up at any step spares the next session`, (t) =>
         holdUpEachStep(t, {
           write,
           meanwhile: (id) => replace(id, topic),
@@ -273,8 +289,7 @@ for (const { kind, forbidden, isCluster, todo } of kinds)
             assert.ok(await isQueuedFor(id, topic), id);
             assert.ok(await redis.sismember("clients", id), id);
           },
-        }),
-      );
+        }));
     }
 
     test("an ended session's connection removes no subscription of the next", async () => {

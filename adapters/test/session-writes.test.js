@@ -4,14 +4,15 @@ import { test } from "node:test";
 import { Aedes } from "aedes";
 import { SessionWrites } from "../aedes/src/session-writes.js";
 import { hideStamps, stampsOf } from "../aedes/src/sessions.js";
+import { until } from "./harness.js";
 
 /** @type {any} */
 const inMemory = createRequire(import.meta.url)("aedes-persistence");
 
 /** Its store tells of its changes as that for MongoDB does. @param {import("node:test").TestContext} t */
-async function startBroker(t) {
+async function startBroker(t, persistence = inMemory({ broadcastSubscriptions: true })) {
   /** @type {any} */
-  const broker = await Aedes.createBroker({ persistence: inMemory({ broadcastSubscriptions: true }) });
+  const broker = await Aedes.createBroker({ persistence });
   t.after(() => broker.close());
   hideStamps(broker.persistence);
   const store = broker.persistence;
@@ -42,22 +43,17 @@ const message = (topic) => ({
   brokerCounter: ++sent,
 });
 
-test("a session gets what was sent to it or matches it, and nothing that was queued for an ended one", async (t) => {
-  const { store, writes, topicsFor } = await startBroker(t);
-  const client = { id: "pump" };
-  await writes.finishDiscard(client.id);
-  writes.keepStamped(client, "new");
-  await store.addSubscriptions(client, [{ topic: "own/+", qos: 1 }]);
-  /** @param {{ topic: string }} packet */
-  const queue = (packet) => store.outgoingEnqueueCombi([{ clientId: client.id, topic: packet.topic }], packet);
-  const unacknowledged = message("unsubscribed");
-  for (const packet of [message("ended"), message("own/1"), unacknowledged]) await queue(packet);
-  await store.outgoingUpdate(client, { ...unacknowledged, messageId: 1 });
-  await store.outgoingEnqueue({ clientId: client.id }, message("direct"));
-  assert.deepEqual(await topicsFor(client), ["own/1", "unsubscribed", "direct"]);
-  await queue(message("ended"));
-  await store.addSubscriptions(client, [{ topic: "ended", qos: 1 }]);
-  assert.deepEqual(await topicsFor(client), ["own/1", "unsubscribed", "direct"]);
+test("a discard also clears a message that was still on its way to the queue", async (t) => {
+  const persistence = inMemory({ broadcastSubscriptions: true });
+  const enqueue = persistence.outgoingEnqueueCombi.bind(persistence);
+  persistence.outgoingEnqueueCombi = (/** @type {unknown[]} */ ...words) =>
+    until(async () => (await persistence.subscriptionsByTopic("news")).length === 0).then(() => enqueue(...words));
+  const { store, writes, topicsFor } = await startBroker(t, persistence);
+  await writes.restamp("pump", "", "old");
+  await store.addSubscriptions({ id: "pump" }, [{ topic: "news", qos: 1 }]);
+  const late = store.outgoingEnqueueCombi([{ clientId: "pump", topic: "news" }], message("news"));
+  await Promise.all([writes.discard("pump", "old", () => {}), late]);
+  assert.deepEqual(await topicsFor({ id: "pump" }), []);
 });
 
 test("a discard clears a long queue with repeated messages, and does not read its session for each", async (t) => {

@@ -3,14 +3,19 @@ import { execFileSync } from "node:child_process";
 import { createConnection } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import mqttPacket from "mqtt-packet";
 import { freePort, home, Site, until } from "./harness.js";
 
 describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_000 }, () => {
   const site = new Site();
-  let [aedes, artemis, python] = [0, 0, 0];
+  let [aedes, artemis, python, metrics] = [0, 0, 0, 0];
   /** @type {import("./harness.js").Program[]} */
   let agents;
-  const startAgents = async () => (agents = await Promise.all([site.startAgent("aedes"), site.startAgent("python")]));
+  const startAgents = async () =>
+    (agents = await Promise.all([
+      site.startAgent("aedes", "--metrics", `127.0.0.1:${metrics}`),
+      site.startAgent("python"),
+    ]));
 
   before(async () => {
     await site.up(3);
@@ -18,7 +23,7 @@ describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_
     execFileSync("mosquitto_passwd", ["-c", "-b", passwords, "ada", "key"]);
     for (const user of ["bob", "cat", "dan"]) execFileSync("mosquitto_passwd", ["-b", passwords, user, "key"]);
     await site.twinlog("users import passwords --format mosquitto --roles devices");
-    [aedes, artemis, python] = await Promise.all([freePort(), freePort(), freePort()]);
+    [aedes, artemis, python, metrics] = await Promise.all([freePort(), freePort(), freePort(), freePort()]);
     await Promise.all([
       startAgents(),
       site
@@ -38,6 +43,14 @@ describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_
     await site
       .start([join(home, "examples/agent/broker.py"), site.socketOf("python"), `${python}`])
       .printed("listening");
+    // A broker refuses new client IDs until the others that have just joined can say which sessions they have.
+    for (const port of [aedes, artemis]) {
+      await until(async () => {
+        const probe = await site.connect(port, `probe-${port}`).catch(() => null);
+        await probe?.endAsync();
+        return probe !== null;
+      });
+    }
   });
 
   after(() => site.close());
@@ -141,6 +154,90 @@ describe("Aedes, Artemis and the Python example on one cluster", { timeout: 900_
     await assert.rejects(site.connect(aedes, "d1", { username: "dan", will: { topic: "news", payload: "" } }), {
       code: 5,
     });
+  });
+
+  /** @param {string} clientId */
+  const show = async (clientId) => JSON.parse(await site.twinlog(`devices show ${clientId} --json`));
+
+  /** @type {(clientId: string, kind: string, reason: string, broker: string) => Promise<void>} */
+  async function untilShown(clientId, kind, reason, broker) {
+    let shown = /** @type {any} */ (null);
+    await until(
+      async () => (shown = (await show(clientId))[kind])?.reason === reason && shown.broker === broker,
+      () => `${clientId} has no ${reason} on ${broker}, but ${JSON.stringify(shown)}`,
+    );
+  }
+
+  for (const broker of ["aedes", "artemis"]) {
+    test(`an operator sees why ${broker} refused or lost a device`, async () => {
+      const port = broker === "aedes" ? aedes : artemis;
+      const user = `eve-${broker}`;
+      await site.twinlog(`users add ${user} --roles devices`, "key");
+      await site.twinlog(`permissions deny secret --user ${user}`);
+      /** @type {(clientId: string, options?: import("mqtt").IClientOptions) => ReturnType<Site["connect"]>} */
+      const connect = (clientId, options) => site.connect(port, clientId, { username: user, ...options });
+      /** @type {[string, string, (clientId: string) => Promise<unknown>][]} */
+      const ways = [
+        ["lastRefusal", "wrong_password", (id) => assert.rejects(connect(id, { password: "wrong" }))],
+        ["lastRefusal", "unknown_user", (id) => assert.rejects(connect(id, { username: "nobody" }))],
+        ["lastRefusal", "id_in_use", (id) => site.connect(port, id).then(() => assert.rejects(connect(id)))],
+        ["lastDisconnection", "left", async (id) => (await connect(id)).endAsync()],
+        ["lastDisconnection", "closed", async (id) => (await connect(id)).stream.destroy()],
+        ["lastDisconnection", "displaced", (id) => connect(id).then(() => connect(id))],
+        ["lastDisconnection", "kicked", (id) => connect(id).then(() => site.twinlog(`devices kick ${id}`))],
+        ["lastDisconnection", "forbidden_topic", async (id) => (await connect(id)).publish("secret", "")],
+        [
+          "lastDisconnection",
+          "keep_alive",
+          async (clientId) =>
+            createConnection(port, "127.0.0.1")
+              .on("error", () => {})
+              .resume()
+              .write(
+                mqttPacket.generate({
+                  cmd: "connect",
+                  clientId,
+                  username: user,
+                  password: Buffer.from("key"),
+                  keepalive: 1,
+                }),
+              ),
+        ],
+      ];
+      for (const [kind, reason, cause] of ways) {
+        await cause(`${broker}-${reason}`);
+        await untilShown(`${broker}-${reason}`, kind, reason, broker);
+      }
+      await site.twinlog(`users disable ${user}`);
+      await untilShown(`${broker}-displaced`, "lastDisconnection", "user_disabled", broker);
+    });
+  }
+
+  test("the agent counts them by reason", async () => {
+    const text = await (await fetch(`http://127.0.0.1:${metrics}/metrics`)).text();
+    assert.match(text, /^twinlog_agent_refusals_total{reason="wrong_password"} [1-9]/m);
+    assert.match(text, /^twinlog_agent_refusals_total{reason="limit"} 0/m);
+    assert.match(text, /^twinlog_agent_disconnections_total{reason="keep_alive"} 1/m);
+    assert.match(text, /^twinlog_agent_admissions_total [1-9]\d/m);
+    assert.match(text, /^twinlog_agent_ready 1/m);
+  });
+
+  test("a ban closes a device and keeps it from both brokers, through a failover and a reset", async () => {
+    const device = await site.connect(artemis, "barred");
+    await site.twinlog("devices ban barred --reason stolen");
+    await until(() => !device.connected);
+    await untilShown("barred", "lastDisconnection", "banned", "artemis");
+    for (const fault of ["kill lock-manager", "kill all"]) {
+      await site.cluster(fault);
+      await site.cluster("up");
+      await assert.rejects(site.connectPatiently(artemis, "barred", { protocolVersion: 4 }), { code: 5 });
+      await assert.rejects(site.connectPatiently(aedes, "barred"), { code: 5 });
+      await untilShown("barred", "lastRefusal", "banned", "aedes");
+    }
+    await assert.rejects(site.connect(artemis, "barred", { protocolVersion: 5 }), { code: 0x8a });
+    await untilShown("barred", "lastDisconnection", "banned", "artemis");
+    await site.twinlog("devices ban barred --for 1s");
+    await until(() => site.connect(aedes, "barred").catch(() => null));
   });
 
   test("a clean start on Artemis ends the session that Aedes has stored", async () => {

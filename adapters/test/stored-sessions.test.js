@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { createRequire } from "node:module";
 import { connect, createServer } from "node:net";
 import { after, afterEach, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { useTwinlog } from "../aedes/src/index.js";
-import { freePort, Site, until } from "./harness.js";
+import { freePort, serve, Site, until } from "./harness.js";
 
 /** A store of sessions that outlasts its brokers. */
 class Store {
@@ -13,8 +14,8 @@ class Store {
   #data;
   /** These run in place of its methods. @type {Record<string | symbol, () => Promise<void>>} */
   faults = {};
-  /** How long a subscription takes. */
-  delayMs = 0;
+  /** A subscription waits for this. @type {Promise<unknown>} */
+  gate = Promise.resolve();
 
   async newBroker() {
     if (!this.#data) {
@@ -32,7 +33,7 @@ class Store {
         new Promise((resolve) => {
           const key = `${client.id} ${subscriptions[0].topic}`;
           waiting.set(key, resolve);
-          setTimeout(() => this.#data.addSubscriptions(client, subscriptions).then(waiting.get(key)), this.delayMs);
+          this.gate.then(() => this.#data.addSubscriptions(client, subscriptions).then(waiting.get(key)));
         }),
       outgoingUpdate: (client, packet) => {
         numbered.add(`${client.id} ${packet.messageId}`);
@@ -51,6 +52,23 @@ class Store {
   }
 }
 
+/** One that brokers may share. */
+class RedisStore {
+  #address;
+
+  /** @param {{ host: string, port: number }} address */
+  constructor(address) {
+    this.#address = address;
+  }
+
+  async newBroker() {
+    const persistence = createRequire(import.meta.url)("aedes-persistence-redis")(this.#address);
+    const broker = await Aedes.createBroker({ persistence });
+    broker.on("closed", () => persistence.destroy());
+    return broker;
+  }
+}
+
 describe("A clean start elsewhere ends a session that is stored outside Aedes", { timeout: 600_000 }, () => {
   const site = new Site();
   /** @type {(() => unknown)[]} */
@@ -59,7 +77,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
 
   /**
    * @param {string} name
-   * @param {Store} store
+   * @param {Store | RedisStore} store
    * @param {() => string[]} [storedClients]
    */
   async function startBroker(name, store, storedClients) {
@@ -69,7 +87,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     const server = createServer((socket) => broker.handle(socket)).listen(port, "127.0.0.1");
     const stop = () => [broker, server].forEach((each) => each.close());
     stops.push(stop);
-    return { port, stop };
+    return { port, stop, persistence: /** @type {any} */ (broker).persistence };
   }
 
   /**
@@ -104,6 +122,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await Promise.all(["home", "twin", "other", "old"].map((name) => site.startAgent(name)));
     await site.twinlog("users add ada", "key");
     await site.twinlog("users add bob", "key");
+    await site.twinlog("sessions assign --user ada");
     other = (await startBroker("other", new Store())).port;
   });
 
@@ -141,12 +160,31 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   });
 
   test("once for all the brokers that share the store", async () => {
-    const store = new Store();
+    const store = new RedisStore(await site.startRedis());
     const [home, twin] = [await startBroker("home", store), await startBroker("twin", store)];
     await resumes(home, "shared");
     await startCleanElsewhere("shared");
     assert.deepEqual([await resumes(twin, "shared"), await resumes(home, "shared")], [false, true]);
     await assert.rejects(site.connect(home.port, "$twinlog"), { code: 2 });
+  });
+
+  test("but a store that has no conditional writes takes a second broker only once the first has left", async () => {
+    const store = new Store();
+    const home = await startBroker("home", store);
+    await resumes(home, "sole");
+    /** @param {string[]} [formerBrokers] */
+    async function join(formerBrokers) {
+      const broker = await store.newBroker();
+      stops.push(() => broker.close());
+      const port = await serve(broker);
+      return { port, ...useTwinlog(broker, { socket: site.socketOf("twin"), formerBrokers }) };
+    }
+    const refused = await join();
+    await assert.rejects(refused.ready, /twin cannot share its store with home.*formerBrokers: \["home"\]/);
+    await assert.rejects(site.connect(refused.port, "sole"), { code: 3 });
+    home.stop();
+    (await startBroker("home", store)).stop();
+    assert.equal(await resumes(await join(["home"]), "sole"), true);
   });
 
   test("in each store, if the brokers share none", async () => {
@@ -163,7 +201,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await resumes(alone, "moves");
     await startCleanElsewhere("moves");
     alone.stop();
-    const store = new Store();
+    const store = new RedisStore(await site.startRedis());
     assert.equal(await resumes(await startBroker("twin", store), "moves"), false);
     assert.equal(await resumes(await startBroker("home", store), "moves"), true);
   });
@@ -171,8 +209,10 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   test("and devices that come together get in, though the store answers only one of equal calls", async () => {
     const store = new Store();
     const home = await startBroker("home", store);
-    store.delayMs = 200;
+    // Each admission now finds that the store has lost its broker's note.
+    await home.persistence.cleanSubscriptions({ id: "$twinlog" });
     const ids = Array.from({ length: 20 }, (_, number) => `together-${number}`);
+    store.gate = until(async () => (await site.brokersOf("together-")).length === ids.length);
     await Promise.all(ids.map((id) => site.connect(home.port, id, { clean: false })));
   });
 
@@ -194,15 +234,13 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     await assert.doesNotReject(site.connectPatiently(other, "lost-plain", { username: "bob" }));
   });
 
-  test(
-    "and so does one whose broker says nothing",
-    { todo: "journal/bugs/a-silent-broker-keeps-a-lost-sessions-id.md" },
-    async () => {
-      await site.startAgent("silent");
-      await storeBySimpleAdapter("silent", "lost-silently");
-      await assert.doesNotReject(site.connectPatiently(other, "lost-silently", { username: "bob" }));
-    },
-  );
+  test("and so does one whose broker says nothing, once the operator has that broker forgotten", async () => {
+    await site.startAgent("silent");
+    await storeBySimpleAdapter("silent", "lost-silently");
+    await assert.rejects(site.connectPatiently(other, "lost-silently", { username: "bob" }), { code: 2 });
+    await site.twinlog("sessions forget silent");
+    await assert.doesNotReject(site.connectPatiently(other, "lost-silently", { username: "bob" }));
+  });
 
   test("and closes a device that is still in it because its agent was down", async () => {
     const agent = await site.startAgent("away");
@@ -238,7 +276,10 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.deepEqual(device.received, ["queued new"]);
   });
 
-  /** @param {string[]} clientIds */
+  /**
+   * @param {string[]} clientIds
+   * @param {Store | RedisStore} store
+   */
   async function storeWithoutAdapter(clientIds, store = new Store(), { afresh = false } = {}) {
     const plain = await store.newBroker();
     const port = await freePort();
@@ -290,14 +331,11 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   });
 
   test("but not the next session, if a broker of its store has no adapter yet", async () => {
-    const store = await storeWithoutAdapter(["rolling"]);
+    const store = await storeWithoutAdapter(["rolling"], new RedisStore(await site.startRedis()));
     const [home, old] = [await startBroker("home", store), await startBroker("old", store)];
-    await untilCleanStart(true);
     await (await site.connectPatiently(home.port, "rolling")).endAsync();
     await storeWithoutAdapter(["rolling"], store);
     assert.equal(await resumes(old, "rolling"), true);
-    [home, old].forEach((each) => each.stop());
-    for (const name of ["home", "old"]) (await startBroker(name, store, () => ["rolling"])).stop();
   });
 
   test("if it is younger than the backup that the cluster was restored from", async () => {
@@ -305,7 +343,7 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     const home = await startBroker("old", new Store());
     await resumes(home, "restored");
     await site.restore("backup");
-    await untilCleanStart(true);
+    await until(async () => (await site.twinlog("scan mqtt_sessions --json")).includes('"restored"'));
     await startCleanElsewhere("restored");
     assert.equal(await resumes(home, "restored"), false);
   });
@@ -339,18 +377,14 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
     assert.equal(await resumes(await startBroker("twin", store), "unseen"), true);
   });
 
-  test(
-    "but not the next session, if neither had a stamp",
-    { todo: "journal/bugs/an-unstamped-successor-counts-as-ended.md" },
-    async () => {
-      await site.startAgent("late");
-      const store = await storeWithoutAdapter(["twice"]);
-      (await startBroker("late", store, () => ["twice"])).stop();
-      await startCleanElsewhere("twice");
-      await storeWithoutAdapter(["twice"], store, { afresh: true });
-      assert.equal(await resumes(await startBroker("late", store), "twice"), true);
-    },
-  );
+  test("but not the next session, if both began without the adapter", async () => {
+    await site.startAgent("late");
+    const store = await storeWithoutAdapter(["twice"]);
+    (await startBroker("late", store, () => ["twice"])).stop();
+    await startCleanElsewhere("twice");
+    await storeWithoutAdapter(["twice"], store, { afresh: true });
+    assert.equal(await resumes(await startBroker("late", store), "twice"), true);
+  });
 
   test("but not another user's, after a restore", async () => {
     await site.twinlog("backup --to ownerless");
@@ -363,12 +397,12 @@ describe("A clean start elsewhere ends a session that is stored outside Aedes", 
   test("but not another user's that its broker cannot list, after a restore", async () => {
     await site.twinlog("backup --to unlisted");
     await site.startAgent("mute");
-    const home = await startBroker("mute", new Store());
+    const home = await startBroker("mute", await storeWithoutAdapter(["ancient"]));
     for (const clientId of ["coveted", "given-up"]) await resumes(home, clientId);
     await site.restore("unlisted");
     await untilCleanStart(true, "mute");
     for (const clientId of ["coveted", "given-up"])
-      await (await site.connectPatiently(other, clientId, { username: "bob" })).endAsync();
+      await assert.rejects(site.connectPatiently(other, clientId, { username: "bob" }), { code: 2 });
     await until(async () => (await site.brokersOf("given-up")).length + (await site.brokersOf("coveted")).length === 0);
     await startCleanElsewhere("given-up");
     assert.deepEqual([await resumes(home, "coveted"), await resumes(home, "given-up")], [true, false]);

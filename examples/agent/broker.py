@@ -49,6 +49,7 @@ class Agent:
             with contextlib.suppress(OSError, asyncio.IncompleteReadError):
                 reader, self.writer = await asyncio.open_unix_connection(path, limit=1 << 24)
                 pause = 0.0
+                self.send(lambda _: None, op="hello", version=8)
                 for device in self.devices.values():
                     self.resume(device)
                 while True:
@@ -59,7 +60,7 @@ class Agent:
             pause = min(2 * pause + 0.05, 1)
             await asyncio.sleep(random.uniform(pause / 2, pause))
 
-    def send(self, on_answer: Callable[[Message], None], **request: str) -> None:
+    def send(self, on_answer: Callable[[Message], None], **request: str | int) -> None:
         if self.writer is None:
             on_answer({"error": {"code": "no agent"}})
             return

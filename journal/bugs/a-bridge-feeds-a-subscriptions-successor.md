@@ -10,6 +10,6 @@
 
 **Cost.** A property on those messages, which the sender's own consumers may see outside JMS, and a write to the journal for each successor.
 
-**What it leaves.** [Messages that were in the bridge already](a-bridge-keeps-a-deleted-backlog.md), which is open.
+**What it leaves.** [Messages that were in the bridge already](a-bridge-keeps-a-deleted-backlog.md) had a fix of their own.
 
 **Tests.** In `ClusteredQueuesTest`: `aNewSubscriptionGetsNothingThatEnteredABridgeAfterTheDeletion` and `aConsumerThatStaysOnADeletedCopyGetsWhatItsPeersSend`.

@@ -1,11 +1,20 @@
-# A new subscription can get its predecessor's messages from a bridge
+# A new subscription got its predecessor's messages from a bridge
 
-**Open.** Found by a review of [the fix for later messages](a-bridge-feeds-a-subscriptions-successor.md).
+**Found by** a review of [the fix for later messages](a-bridge-feeds-a-subscriptions-successor.md).
 
-**How it shows.** Messages for a durable subscription wait in a bridge, as for a dead broker, while it is deleted and made again. The new one gets them. None is lost.
+**How it showed.** Messages for a durable subscription waited in a bridge, as for a dead broker, while it was deleted and made again. The new one got them. None was lost.
 
-**Cause.** They were routed before their broker had read of the deletion, and so have no mark.
+**Cause.** They were routed before their broker had read of the deletion, and so had no mark.
 
-**Why it is open.** Every message between brokers would need each subscription's count of deletions. A restore, or a broker of 0.6.0, lowers that count, and the receiver would then set a live subscription's messages aside. That was not built.
+**Fix.** In an Artemis cluster, a message names the `Generation` of each shared subscription for which it is routed: a hash of the name and of Twinlog's cluster ID, and the name's count of deletions.
+A copy that has begun empty for a successor turns earlier generations away to `$twinlog-deleted.NAME`. The mark stays on the message, for two reasons. A broker that starts can get the message before it has read of the successor,
+and a copy can pass it on to a bridge with no word to plugins. A restore may lower a count, but it gives the cluster a new ID, so the old counts match nothing.
 
-**Test.** `ClusteredQueuesTest.aNewSubscriptionGetsNothingThatWasInABridgeAtTheDeletion`, which is expected to fail.
+**Options that lost.** Marking as the bridge forwards would cost the sender's own consumers nothing, but Artemis copies the message before it calls `beforeDeliverBridge`.
+The mark of 0.7.0 could not carry the generation, since a plugin of 0.7.0 would take it for a deletion.
+
+**Cost.** 16 bytes in a property for each such subscription, which consumers may see outside JMS. Each new consumer of a shared subscription makes every broker read its row.
+
+**What it leaves.** [A message that is routed during that read](a-message-routed-in-doubt-has-no-generation.md).
+
+**Tests.** In `ClusteredQueuesTest`: `aNewSubscriptionGetsNothingThatWasInABridgeAtTheDeletion`, `norWhatACopyHadPassedOnToThatBridge`, `aBrokerThatWasDownGivesASuccessorOnlyItsOwnMessages` and `aSuccessorGetsWhatWaitedInABridgeForIt`.

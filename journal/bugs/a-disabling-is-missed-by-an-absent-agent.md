@@ -4,10 +4,8 @@
 
 **How it showed.** The device stayed connected when the agent was back.
 
-**Cause.** A resumption goes by the user's present row, which keeps no trace.
+**Cause.** A resumption went by the user's present row, which keeps no trace.
 
-**Fix.** `users enable` first records a kick of all that user's earlier connections.
+**Fix.** At first, `users enable` recorded a kick of all that user's earlier connections. That missed every other way to undo a change, and gave way to [a version in the ticket](an-undone-change-of-a-user-is-missed.md).
 
-**Cost.** A disk commit, and a row for 30 days. [Other changes that are undone](an-undone-change-of-a-user-is-missed.md) are an open bug.
-
-**Test.** `BrokerTest.soDoesADisablingThatTheBrokerWasAwayFor`.
+**Test.** `UndoneChangesTest`.

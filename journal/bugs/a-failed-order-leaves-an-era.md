@@ -17,10 +17,10 @@ That took only one node: it would also go on when told that all the others were 
 
 **Cost.** That one rebuild.
 
-**What is left.** An order that ran out of time may still take effect, if its era reaches the other seats before they have a majority of their own. That is the wait which it was given to end.
+**A limit.** An order that ran out of time may still take effect, if its era reaches the other seats before they have a majority of their own. That is the wait which it was given to end.
 Such an order therefore ends as `unknown_outcome`, and so does a change of seats that has begun.
 
 **Why no timeout can withdraw it.** Say that the era's first messages have been sent, and their node is then cut off. In one run they arrived, and a majority is serving the era. In another they are still on their way. The node sees the same in both, so it can answer neither "done" nor "not applied", and the receivers cannot tell that it has given up.
 A deadline in the messages would need clocks that agree, which an era must not assume. So the outcome is unknown, as that of any write can be. What the receivers can do, they do: they ignore the era if they have a majority without it.
 
-`RestoredFoldersTest.norDoesOneThatIsHeardOfOnlyAfterItsOrderHasTimedOut` shows what is left, and is expected to fail.
+`RestoredFoldersTest.anOrderOfUnknownOutcomeMayStillTakeEffectAndLosesNothingOnDisk` holds the cluster to what [the manual](../../docs/repairs.md#a-wait-for-seats) says of it.

@@ -9,7 +9,7 @@ Aedes's own clean start had the same gap, and so had a new stamp. A late broadca
 
 **Fix.** `RedisSessions` writes by scripts that check the stamp inside Redis. The store keeps its connection private, so the adapter watches which one a read goes to. `SubscriptionNews` takes the next session's topics out of a late broadcast.
 The adapter used to know that store by the name of its class, which a subclass or a minifier changes. Where it finds no connection, it now tries what the store does with a queue.
-[Other stores](a-store-without-scripts-takes-a-late-discard.md) still have the gap.
+[Other stores](a-store-without-scripts-takes-a-late-discard.md) cannot be shared.
 
 **Cost.** Up to six round trips for a discard, where there were five. Each broker on Redis keeps the filters of the sessions that began while it ran a second time.
 

@@ -1,9 +1,10 @@
-# A full backup of a lost history passed for the latest
+# A restore gave a lost history
 
 - **Found by** seed 295 of `SeededBackupTest`.
-- **How it showed.** A full backup has commits that the follower never got, and every disk is then put back without `--disk-restored`. A restore with no `--until` gave that backup, though the folder had the history that took its place. If those commits were unsettled, that took no wrong clock.
-- **Cause.** It has the highest version, as one has that was taken after the follower stopped. A first fix told the two apart by their times.
-- **Fix.** The follower lists the full backups, and then catches up. Those that are still ahead are lost, and it stores their checksums in the last file's header. A restore passes them over. If over five are lost and the folder has changed since, it may refuse to choose.
-- **Cost.** The follower reads the start of each full backup once a second. Up to 25 bytes of the header, which 0.6.0 ignores.
-- **Tests.** `RestorePlanTest.norIsOneUnderAFastClock`. `SeededBackupTest` now checks the latest point under wrong clocks too.
-- **What no reader can tell.** If no follower of this release has run since the disks went back, the files are those of a history that was never lost. `RestorePlanTest.norIsOneThatNoFollowerHasSeen` is expected to fail.
+- **How it showed.** A full backup has commits that the follower never got, and every disk is then put back without `--disk-restored`. A restore with no `--until` gave that backup, though the folder had the history that took its place.
+  The mirror image did the same: if the follower stopped before the disks went back, a full backup of the new history was passed over for the lost changes.
+- **Cause.** Such files equal those of a single history whose follower stopped early. `RestorePlan.latest` chose by versions, and then by clocks.
+- **Earlier fixes.** The first compared times. The second had the follower mark up to six lost backups in a header, and still went by the clocks where it had not run since. Neither saw a backup whose version was below the end of the changes.
+- **Fix.** The follower lists the full backups, catches up, and stores that list (`SeenFulls`). Its changes are newer than all on the list. Any other full backup must lie on the changes, or the restore refuses and names both choices. The rules about clocks and the marks in the header are gone.
+- **Cost.** A full backup that was taken after the follower stopped must be named. A restore reads one file of changes for each full backup that is not on the list, as all are in a folder that only 0.7.0 has written.
+- **Tests.** In `RestorePlanTest`: `noClockDecidesAboutAFullBackupThatNoFollowerHasSeen`, `theChangesMayBeTheLostHistoryThoughTheirVersionsAreHigher` and `aCopyWhoseChangesAreOlderThanItsListOfFullBackupsDoesNotTrustTheList`.

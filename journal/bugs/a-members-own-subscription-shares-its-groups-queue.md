@@ -8,6 +8,6 @@
 
 **Fix.** The later of the two gets a reserved name, even if both are in one packet.
 
-**Cost.** A connection remembers the name of each of its subscriptions' queues. A session that was stored with both keeps its one queue until it ends them and subscribes again.
+**Cost.** A connection remembers the name of each of its subscriptions' queues. [A session that was stored with both](a-stored-session-shares-its-groups-queue.md) had a fix of its own.
 
 **Test.** `StoredSessionsTest.aMembersOwnSubscriptionIsApartFromTheGroupThatHasItsName`.

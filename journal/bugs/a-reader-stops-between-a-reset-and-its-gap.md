@@ -1,12 +1,12 @@
-# A reader that stops between a reset and its gap takes a disk table for empty (open)
+# A reader that stops between a reset and its gap takes a disk table for empty
 
 - **Found by** a review of [an earlier fix](a-drop-below-level-5-is-forgotten.md).
 - **How it showed.** A memory table is replaced by a disk table at feature level 4. Its reader gets a reset and then a gap. If it stops between them, and resumes from the reset's version, it never lists the rows.
 - **Cause.** That version is the epoch's start, and says nothing of the table that the reader knew.
-- **Fix.** None keeps the released promises. The changelog of 0.6.0 lists such a watch among the things that older data cannot serve.
-- **Test.** `WatchedSchemaTest.soDoesAReaderThatResumesFromThatReset`, which is expected to fail.
+- **Fix.** Such a watch now gets [one gap and no reset](a-watch-from-before-the-migration.md), and so does a new watch of a disk table from the start of an epoch before the migration. That gives up the two promises below, only for those versions. The gap leads past the migration, so a reader that reconnects gets further.
+- **Test.** `WatchesFromOldLevelsTest.aReaderThatStoppedAtAnOldResetIsToldToListTheTable`
 
-## Why no fix is possible
+## Why no fix keeps every older promise
 
 Reader A knew the memory table. Reader B has only ever known the disk table. Each resumes from a version of level 4, in an epoch E of level 5 or above.
 

@@ -1,11 +1,13 @@
-# A replica does not follow a restore to a lower feature level
+# A replica did not follow a restore to a lower feature level
 
-**Open.** Found by an independent test of disks, copies and eras.
+**Found by** an independent test of disks, copies and eras.
 
-**How it shows.** Every seat goes back to a snapshot of level 5, and is held there. A replica that has seen level 6 finds no node to feed it until it is restarted.
+**How it showed.** Every seat went back to a snapshot of an earlier level, and was held there. A replica that had seen the later level found no node to feed it until it was restarted.
 
-**Cause.** A process's level never falls, and the seats drop its messages unread.
+**Cause.** A process's level never fell, and the seats dropped its messages unread.
 
-**Options.** A seat could answer with its highest level, so that the replica exits and says why. That cannot help seats of 0.6.0, and has not been tried.
+**Fix.** A replica sends its pulls at level 6, which every seat reads, those of 0.7.0 too. When it is told of a later epoch it drops its tables, and so takes that message's level even if it is lower.
 
-**Test.** `OldDiskTest.aReplicaFollowsARestoreToALowerLevel`, which is expected to fail.
+**Cost.** A pull cannot gain a field that level 6 lacks, except at its end.
+
+**Test.** `OldDiskTest.aReplicaFollowsARestoreToALowerLevel`

@@ -12,4 +12,4 @@
 
 **Cost.** Five bytes for each table.
 
-**Test.** `DivergenceTest.noResetSpreadsAWrongStoredSchema`. A bit that was wrong before its checksum was made is [another bug](a-wrong-row-is-served-until-it-is-found.md).
+**Test.** `DivergenceTest.noResetSpreadsAWrongStoredSchema`. A bit that was wrong before its checksum was made is [another bug](a-sealed-wrong-schema-spreads.md).

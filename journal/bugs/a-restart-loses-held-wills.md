@@ -9,6 +9,6 @@
 **Fix.** The broker's journal has the message, its user, and a fingerprint of the hash that let it in. `HeldWill` routes it with no session, after the same looks for the device and a new check of the user's rights.
 Its ID is committed with the message, so that a crash does not double it.
 
-**Cost.** A write to the journal for each will that is held. Other plugins are asked before its send when it falls due, and not again. The journal has no password, so after a restart a new hash of the same one drops the will.
+**Cost.** A write to the journal for each will that is held. Other plugins are asked before its send when it falls due, and not again. [A new hash of the same password](a-rehash-loses-a-held-will.md) had a fix of its own.
 
 **Test.** `StoredSessionsTest.aHeldWillOutlastsARestartAndIsJudgedAfterIt`.

@@ -6,6 +6,6 @@
 
 **Fix.** Each row of `mqtt_sessions` names the cluster that wrote it. A mark of another cluster only says that the broker may have a session, which the next clean start ends.
 
-That let an ended session be resumed after a restore, until [marks and sessions got versions](a-mark-ends-a-later-session.md).
+That let an ended session be resumed after a restore, until [marks and sessions got versions](a-mark-ends-a-later-session.md). Restored marks now [stay](a-restore-revives-an-unstamped-session.md), and the stamp decides.
 
 **Test.** "but not the next session, if a restore brings its mark back" in `adapters/test/stored-sessions.test.js`.

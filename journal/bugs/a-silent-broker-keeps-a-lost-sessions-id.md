@@ -1,9 +1,11 @@
-# A lost session keeps its ID from other users if its broker cannot say that it is gone
+# A lost session kept its ID from other users if its broker did not say that it was gone
 
-**Open.** Found by a review of [the fix for lost sessions](a-lost-unstamped-session-keeps-its-id.md).
+**How it showed.** Other users were refused the ID until its own user, or an entitled one, made a clean start. That took an adapter that sent no `auditAll`, or no `stored` at all.
 
-**How it shows.** Other users are refused the ID until its own user, or an entitled one, makes a clean start. That takes an adapter that uses `admit` and sends no `auditAll`, or an unstamped session in an Aedes store on MongoDB that is older than the adapter.
+**Cause.** The audit did not ask such adapters about most sessions, for the sake of those of release 0.6. And nothing could take a broker out of the rows.
 
-**Why it is open.** The agent hears the same from such a broker whether it has the session or has lost it. Letting another user in would end a session that is still there, since that has no stamp.
+**Fix.** The audit asks every adapter that has sent `stored` about every session. For a broker that says nothing, `twinlog sessions forget BROKER` frees its IDs.
 
-**Test.** "and so does one whose broker says nothing" in `adapters/test/stored-sessions.test.js`, which is expected to fail.
+**What no fix can do.** The agent hears the same from a silent broker whether it has the session or has lost it, so that takes the operator's word.
+
+**Test.** `SessionsTest.anOperatorFreesTheIdsOfABrokerThatIsGone`, `ClientCommandsTest.ownerlessSessionsAreAssignedAndBrokersForgotten`.

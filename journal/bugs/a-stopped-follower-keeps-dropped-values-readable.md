@@ -6,4 +6,4 @@
 - **Fix.** From feature level 6, half of a follower's id comes from its credential's name, and only a caller's own followers count. The entry that all shared at level 5 has no owner. It goes with the first report, which replaced it at that level too.
 - **Cost.** A follower that comes back under another credential's name, after such a drop, takes a new full backup.
 - **Test.** `DropsAndBackupsTest.aFollowerThatHasStoppedOpensThemToNobodyElse`
-- **Open below level 6.** The disk log then has one entry for all followers, and nodes of 0.6.0 must read it, so it can name no owner. `DropsAndBackupsTest.norDoesItBelowLevel6` is expected to fail.
+- **Below level 6** the disk log had one entry for all followers, which could name no owner. No cluster runs there since 0.8.0.

@@ -11,4 +11,4 @@ Before a session is listed, or if its store cannot list it, nothing can know tha
 
 **Cost.** One column in `mqtt_sessions`, a SHA-256 of the user's name in each admission, and a read of the store for each ID that Aedes lists.
 
-**Test.** "but not another user's, after a restore" and "but not another user's that its broker cannot list, after a restore" in `adapters/test/stored-sessions.test.js`; `HoldersTest`.
+**Test.** "but not another user's, after a restore" and "but not another user's that its broker cannot list, after a restore" in `adapters/test/stored-sessions.test.js`; `SessionRuleTest`.

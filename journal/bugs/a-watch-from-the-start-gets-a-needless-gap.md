@@ -6,4 +6,11 @@
 - **Fix.** A log that began before the first disk commit serves every earlier version, unless a watched name has had another table.
 - **Cost.** None.
 - **Test.** `ChangeLogTest.aWatchFromTheVeryStartHasNoGapWhileTheLogHasEveryCommit`
-- **Still open.** After a reset, an HTTP watch from 1.0 whose prefix names several columns gets a gap, since no node gives the names of that time. Taking the oldest stored ones was tried, and gave later names to old changes where 0.6.0 had forgotten some. `ChangeLogTest.norDoesOneWhosePrefixNamesSeveralColumns` is expected to fail.
+
+## A prefix of several columns
+
+- **How it showed.** After a reset, an HTTP watch from 1.0 whose prefix named several columns still got a gap, since no node gave the names of that time.
+- **Cause.** `FormerTables` knows columns only from the first commit on. Taking the oldest stored ones for any earlier version was tried, and gave later names to old changes where 0.6.0 had forgotten some.
+- **Fix.** The [stored version of the migration](a-watch-from-before-the-migration.md) shows whether any table was made below feature level 7. If none was, and the log has every commit, a version before the first commit has that commit's names.
+- **Still open.** A cluster that began below level 7 keeps the gap, for as long as its change log has its first commit. Its stored names may be later ones if 0.6.0 forgot some, and `FormerTables` cannot tell. The log's first commit could, but nothing reads it for that.
+- **Tests.** `ChangeLogTest.norDoesOneWhosePrefixNamesSeveralColumns`, and `evenIfTheClusterBeganAtLevel6`, which is expected to fail.

@@ -1,9 +1,9 @@
-# A wrong row is served until a comparison finds it
+# A wrong disk row was served and copied until somebody ran `verify`
 
-**Open.** Found by a review.
-
-**How it shows.** Faulty memory changes a stored row before its block's checksum is made. The node serves it until `verify` runs. The same holds for a schema that went wrong under 0.6.0 or before, which a reset then [gives to every node](a-reset-spreads-a-wrong-schema.md).
-
-**Why no node can end it alone.** A checksum in each row would only make the window shorter, since the bit can flip before that one is made too. The node then has just the state of one that was given that value. Only another node can tell, so every read would have to ask a majority. A stale read asks nobody, and an answer that has been given cannot be taken back. Watches and mirrors [get a gap](a-mirror-keeps-a-wrong-row.md).
-
-**Test.** `DisputeTest.aWrongDiskRowIsNotServedBeforeAFullComparison`, which is expected to fail.
+- **Found by** a review.
+- **How it showed.** Faulty memory changes a stored row before its block's checksum is made. The node served it, and gave it to every disk that copied from it.
+- **Cause.** Only a doubt or an operator began a comparison of the disk tables, and such a row raises no doubt.
+- **Fix.** [Routine comparisons](../routine-comparisons.md), after each copy and all the time. That entry has their cost.
+- **Tests.** In `DisputeTest`: `aWrongDiskRowIsServedOnlyUntilTheNextRoutineComparison` and `aCopyOfAWrongDiskIsFoundUnasked`.
+- **A limit**, which [the manual](../../docs/consensus.md#divergence) states. The row is served until the next comparison. A checksum in each row would only make the window shorter, since the bit can flip before that one is made too.
+  The node then has just the state of one that was given that value. Only another node can tell, so every read would have to ask a majority. A stale read asks nobody, and an answer that has been given cannot be taken back. Watches and mirrors [get a gap](a-mirror-keeps-a-wrong-row.md).

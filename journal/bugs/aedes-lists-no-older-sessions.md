@@ -13,10 +13,14 @@ Artemis now audits as it starts, and names itself in that row while it lists man
 
 | option | why not |
 | --- | --- |
-| List each store's clients | By their sources, `getClientList` takes one topic in the stores for memory, Level and Redis, and Redis's keeps its connection private. Only MongoDB's lists all. So a list is the option `storedClients`, which saves time and is not needed for a right answer |
+| List each store's clients | By their sources, `getClientList` takes one topic in the stores for memory, Level and Redis, and Redis's keeps its connection private. Only MongoDB's lists all. So at first a list was only the option `storedClients`. See below |
 | Discard each session that is not listed | It loses the messages of devices that made no clean start |
 | Record every clean start | Each would wait for a disk, in every fleet, for ever |
 | Read the empty ID's row in each admission | One more step on one hot key, for ever. It would only move the moment at which a broker has joined by the watch's delay |
+
+**Since 0.8.0** a session with no known owner goes to nobody, so a list is needed, and the adapter makes it wherever it can. It scans Redis's set of clients on the connection that it already uses for its scripts. It calls `getClientList` with no topic, and trusts the answer if that has the reserved ID.
+The store in memory has no such call. But it was empty when the process began, so the adapter keeps the IDs that it has let into it, which a restore of the cluster needs. `adapters/test/older-sessions.test.js` has those cases.
+The list is made at each start, since an Aedes without the adapter may have used the store. With 20,000 sessions on Redis, `ready` took 21 s when all needed stamps, and 14 s for the next broker (one run, on a crowded machine).
 
 **Cost.** One more watch for each broker. While a broker is named in that row, a clean start elsewhere waits for a disk commit, unless the ID already has the mark. With one node on a crowded machine, the median clean start took 11 to 15 ms then, and 6, 9 and 18 ms otherwise, so the noise hides it.
 Listing 20,000 IDs took 11.4 s with a round trip for each, and 4.5 s with one for each 64, in one run each.

@@ -1,9 +1,13 @@
-# A change of a user that is undone while its agent is down closes nothing
+# A change of a user that was undone while its agent was down closed nothing
 
-**Open.** Found by a review of [the fix for `users enable`](a-disabling-is-missed-by-an-absent-agent.md).
+**Found by** a review of [the fix for `users enable`](a-disabling-is-missed-by-an-absent-agent.md).
 
-**How it shows.** A device stays connected though its user lost a role, its row or its `enabled` for a while. That takes an undoing by anything but `users enable`, or by a credential that may not write `mqtt_kicks`. A running broker misses both changes only if they fall in a gap of its watch. The device could connect again anyway.
+**How it showed.** A device stayed connected though its user had lost a role, a password, its row or its `enabled` for a while.
 
-**Why it is open.** The row keeps no trace, and users' own programs write it. The agent could read the change log from where it stopped, but it keeps no such place. That was not tried.
+**Cause.** A resumption went by the user's present row, which keeps no trace.
 
-**Test.** `BrokerTest.evenIfAProgramEnablesTheUserByAPlainWrite`, which is expected to fail.
+**Fix.** A ticket has the version up to which its user was followed. `UserHistory` reads the change log from there, and refuses the resumption if any change ends it, or if the log is too short to tell. The agent renews its tickets in rounds of ten minutes, so that they stay within the log. The kick that `users enable` wrote is gone. [The options](../ending-rights.md#changes-that-nobody-saw).
+
+**Cost.** A wave of resumptions waits for one poll of the log. Devices must connect again if their agent was away for longer than the log lasts.
+
+**Test.** `UndoneChangesTest` and `TicketRenewalTest`.

@@ -1,9 +1,13 @@
-# On RabbitMQ, a session whose ID has no record is open to other users
+# On RabbitMQ, a session whose ID had no record was open to other users
 
-**Open.** Found by a review of [the fix for client IDs](a-rabbitmq-client-id-gives-anothers-topics.md).
+**Found by** a review of [the fix for client IDs](a-rabbitmq-client-id-gives-anothers-topics.md).
 
-**How it shows.** Another user gets the session of a device that has not logged in since the upgrade from 0.6.0, since a restored backup that lacks its ID, or for 90 days. The record also lacks a topic that a user gained and lost between two logins, if it subscribed in an outage that its agent did not outlive.
+**How it showed.** Another user got the session of a device that had not logged in since an upgrade, since a restored backup that lacked its ID, or for 90 days. The record also lacked a topic that a user gained and lost between two logins, if it subscribed in an outage that its agent did not outlive.
 
-**Why it is open.** RabbitMQ tells its back end of no queue, binding or open connection, so the agent cannot list them. It is asked the same questions whether an unrecorded session is the caller's or another's, so any rule that keeps the stranger out keeps out the rightful device too. Only RabbitMQ's management interface knows more, and the agent has no access to it. Records that never expire would fill the disks where clients make up their IDs.
+**Cause.** `LastUsers.claim` passed a missing row, since the agent could not know whether there was a session.
 
-**Test.** "a session whose ID has no record …" in `rabbitmq.test.js`, which is expected to fail.
+**Fix.** The agent asks RabbitMQ's [management interface](../ending-rights.md#rabbitmq). A session with no record goes only to a user with a pattern for its ID, or to the heir that `twinlog sessions assign` names. One with a record goes to no other user without a pattern, whatever its topics, so a record that lacks a topic no longer matters. The agent also lists the sessions, marks those with no record for other brokers' agents, and renews the records of the rest.
+
+**Cost.** Two more calls to RabbitMQ for a login whose ID is new, or was last another user's.
+
+**Test.** "a session whose ID has no record …", "an agent that starts marks …" and "a client ID passes only …" in `rabbitmq.test.js`.

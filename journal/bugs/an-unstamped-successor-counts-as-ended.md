@@ -1,9 +1,13 @@
-# A session that replaces an unstamped one without the adapter counts as ended
+# A session that replaced an unstamped one without the adapter counted as ended
 
-**Open.** Found by a review.
+**How it showed.** A clean start ended a session from before the adapter. The device then began another in that store, on an Aedes without the adapter. Back on one with it, the device lost that session.
 
-**How it shows.** A clean start ends a session from before the adapter. The device then begins another in that store, on an Aedes without the adapter. Back on one with it, the device loses that session.
+**Cause.** Neither session had a stamp, so nothing told them apart.
 
-**Why no fix is possible.** Take two histories: in one the device never goes to that Aedes, and in the other it makes a clean start there and subscribes as before. While no adapter runs, nobody hears of that. Both leave the same store and the same tables, since Aedes notes no time in a session. The first must end the session, and the second must keep it.
+**Fix.** The first is stamped when its broker joins, and the row says so. A session that has no stamp after that is a later one, whose owner is unknown.
 
-**Test.** "but not the next session, if neither had a stamp" in `adapters/test/stored-sessions.test.js`, which is expected to fail.
+**Cost.** One write to the store for each older session, once.
+
+**What no fix can do.** If a store cannot be listed, its first session gets no stamp before the device comes. A history in which the device replaced it without the adapter, and one in which it did not, then leave the same store and tables. The session counts as ended, and the adapter warns of such a store.
+
+**Test.** `SessionsTest.aLaterSessionThatBeganWithoutTwinlogOutlivesTheEndOfItsPredecessor`; `SessionOwnersTest` on Artemis; `adapters/test/older-sessions.test.js`.

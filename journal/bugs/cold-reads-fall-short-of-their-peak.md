@@ -1,11 +1,27 @@
 # An overload of cold reads falls short of their peak
 
-**Open.**
+**Fixed.**
 
 **Found by** other seeds of `CollapseTest`.
 
-**How it shows.** Reads of a slow disk are offered at ten times the peak, with timeouts of 300 ms. In 8 seeds of 14, under 0.9 of the peak was answered, and in the worst 0.83. Those runs had the second attempt at [another bug](a-rationed-leader-is-examined-late.md), which changes only when probes are sent.
+**How it showed.** Reads of a slow disk are offered at ten times the peak, with timeouts of 300 ms. In some orders of events under 0.9 of the peak was answered, and in the worst 0.83.
 
-**Cause.** Not traced. In each run about 300 calls ran out of time while they waited for a read. The worst runs had the most refusals of "too many reads are waiting for the disk", after which a client holds back calls of that kind.
+**Cause.** The lock manager was short of CPU, and not of disk. A client sends its oldest call that still has a hope, so many arrive with a few milliseconds left. Each such call ran once, found that it needed the disk, and then ran out of time.
+The estimate of the disk's line could not refuse them, since that line was nearly empty.
 
-**Test.** `CollapseTest.soItIsWithColdReadsInAnyOrderOfEvents`, which is expected to fail.
+**Fix.** While eight or more of a session's calls wait for the disk, a call is refused before it runs if its program's last run needed the disk and it has less time left than the last wait took.
+
+| option | share of the peak in 14 to 24 orders |
+| --- | --- |
+| Before | 0.875 to 0.999 |
+| Count the reads in flight in the line's estimate | 0.894 to 0.980 |
+| Do not rest a follower that was late with a large errand | 0.893 to 0.992 |
+| Refuse after the first run, with less time left than the last wait | 0.902 to 1.001 |
+| The same, with 1.5 and 2 times the last wait | 0.897 to 0.988, and 0.827 to 0.982 |
+| Refuse before the first run | 0.934 to 1.014 |
+
+That refusing more after the first run made it worse is what pointed at the CPU.
+
+**Cost.** Such a call might have found its rows in the cache. It is refused with a retryable error.
+
+**Test.** `CollapseTest.soItIsWithColdReadsInAnyOrderOfEvents`.

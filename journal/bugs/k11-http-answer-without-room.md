@@ -8,4 +8,4 @@
 - **Cost.** A write whose results pass 32 KiB runs twice, and counts twice against a cap on its credential's rate. With hundreds of writes under way, or 4 MiB of the room in use, that begins at 1 KiB. Writes that wait can keep half of the room, or nearly all of it if one has results of many megabytes. There are two new messages.
 - **Test.** `AnswerRoomTest` and `LargeAnswersTest`. They replace a test of `AnswerWriter` alone, which could not take room before a commit.
 
-A lock manager of 0.6.0 knows no such limit, so below level 6 the answer is still `unknown_outcome`, with the commit's version.
+A lock manager of 0.6.0 knew no such limit, which left the bug open below level 6. No cluster runs there since 0.8.0.

@@ -1,6 +1,6 @@
 # Memory calls wait behind their client's writes to a hung disk
 
-**Open.**
+**Partly fixed.**
 
 **Found by** a review of [an earlier fix](held-back-calls-slip-in.md).
 
@@ -8,12 +8,8 @@
 
 **Cause.** A session's calls are taken in order, and `DiskBacklog` takes no more until it has waited 3 s for the disk.
 
-**Tried.** With a wait of 1 s, writes to a disk that was only slow were refused. These were judged on paper:
+**Fix.** Such writes have [credit of their own](../disk-lane.md), and wait in the client.
 
-| Option | Why not |
-| --- | --- |
-| The node lets calls pass those that it holds back | The memory call is still in the client or the socket, behind more than the node has room for |
-| The client keeps its disk writes in flight under 3 MiB | That much behind one lock would stop all its other disk writes. A disk that was slow before it hung still holds calls back at 512 KiB |
-| The client asks the node to stop waiting | A stall of half a second then refuses disk writes, and their retries change their order |
+**What is left.** A client knows a call's size, and not what its locks and missed keys take on the node. So a burst of calls with hundreds of small rows each can still fill a quarter of the room for waiting calls, and the old wait returns.
 
-**Test.** `HungDiskTest.aMemoryCallPassesMegabytesOfItsClientsDiskWrites`, which is expected to fail.
+**Test.** `HungDiskTest.aMemoryCallPassesMegabytesOfItsClientsDiskWrites`, whose first case failed without the fix. `andABurstOfWideOnes` is expected to fail.

@@ -6,6 +6,7 @@
 - **Cause.** A node starts from the roster in its tables, which are seldom flushed. Later rosters in its log count only once they are known to be committed, which takes a majority.
 - **Fix.** The greeting, the status and the addresses that the node dials come from the newest roster in its log (`Context.newestRoster`). Majorities still go by the committed one.
   Once the log has caught up, a roster that it did not commit is forgotten.
-- **Test.** `RemovedSeatsTest.theFirstNodeToReturnNamesThePresentSeats`
-- **What is left.** A node that is not ready may name a change of seats that was proposed and never committed. Alone, it has the same disk whether or not the change committed, so either list of seats can be wrong.
-  `RemovedSeatsTest.aLoneNodeNamesNoChangeThatNeverCommitted` shows it, and is expected to fail.
+- **What that broke.** A node that was not ready could name a change of seats that was proposed and never committed. Alone, it has the same disk whether or not the last entry committed.
+- **Second fix.** It need not know. An amendment is proposed only after the one before has committed, and only the first of a change's two amendments names other seats. So the log proves every list of seats but one that it ends on. The node names the newest that is proven (`ClusterContext.provenConfig`), and still dials all.
+- **Cost.** If a node stopped between the two amendments, it names the earlier seats until it hears another, as any node does that was away.
+- **Tests.** `RemovedSeatsTest.theFirstNodeToReturnNamesThePresentSeats` and `RemovedSeatsTest.aLoneNodeNamesNoChangeThatNeverCommitted`

@@ -1,15 +1,14 @@
-# A message of QoS 2 that is repeated after a move arrives twice
+# A message of QoS 2 that was repeated after a move arrived twice
 
-**Open.** Found by a review.
+**How it showed.** A device lost its connection before the PUBREC, connected to another broker, and sent the message again, there or after its return. Subscribers got it twice.
 
-**How it shows.** A device loses its connection before the PUBREC, connects to another broker, and sends the message again, there or after its return. Artemis alone also doubles it at the other broker.
+**Cause.** Only the first broker knew the packet's number, and it [must forget that](a-released-number-swallows-a-message.md) once the device has been away.
 
-**Cause.** Only the first broker knows the packet's number, and it [must forget that](a-released-number-swallows-a-message.md) once the device has been away.
+**Fix.** A connection that closes leaves the numbers and digests of its unreleased messages in the ID's row, and the next one gets them before its CONNACK. A move waits until the earlier connection has done so. See [One live session](../one-live-session.md).
 
-**Why it is open.** No fix for every case keeps the promises that no publish waits for Twinlog, and that a broker which is cut off serves its devices.
-Take two runs in which the first broker is cut off and then dies for good. In one it has delivered the message, and in the other it never got it. The second broker sees the same in both.
-If it delivers the repeat, it doubles the message in the first run. If it drops or holds it, it loses the message in the second.
+**Cost.** A disk commit when a connection closes with unreleased messages, or has released inherited ones. A move makes three or more calls to a memory table. One away from a broker that has just died or hung waits for the rest of that one's lease.
 
-A healthy first broker could hand its numbers over, if each move waited for it. That was not built.
+**What no fix can do.** Take two runs in which the first broker is cut off and then dies for good. In one it has delivered the message, and in the other it never got it. The second broker sees the same in both, unless each publish waits for Twinlog.
+If it delivers the repeat, it doubles the message in the first run. If it drops it, it loses the message in the second. It delivers.
 
-**Test.** `StoredSessionsTest.aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce`, which is expected to fail.
+**Test.** `SessionsTest.receiptsFollowTheDeviceUntilItReleasesThem`, `aTakeoverWaitsForWhatTheDisplacedConnectionStillAccepts` and those after it; `MovingDevicesTest` on Artemis; `adapters/test/moves.test.js`.

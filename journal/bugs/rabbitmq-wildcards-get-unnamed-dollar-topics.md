@@ -1,9 +1,13 @@
-# On RabbitMQ, a first wildcard gets `$` topics that no permission named at the time
+# On RabbitMQ, a first wildcard got `$` topics that no permission named at the time
 
-**Open.** Found by a review of [the fix for wildcards](rabbitmq-wildcards-allow-dollar-topics.md).
+**Found by** a review of [the fix for wildcards](rabbitmq-wildcards-allow-dollar-topics.md).
 
-**How it shows.** A subscription to `+/level` gets `$new/level`, if the publisher is not confined or got that topic later. Before RabbitMQ 4.1, an AMQP client with `#` can also publish to a `$` topic by the header `CC`.
+**How it showed.** A subscription to `+/level` got `$new/level`, if the publisher was not confined or got that topic later.
 
-**Why it is open.** RabbitMQ asks about the subscription and about the publish, each of which the rules allow at its time, and never about the delivery. The agent can neither narrow nor end a binding. It could only refuse every first wildcard to confined users, or every `$` topic to all. The first would end `permissions allow '#' --all` as a harmless step, and the second would break sites that have no permissions.
+**Cause.** RabbitMQ's wildcards match a `$`. It asks about the subscription and about the publish, each of which the rules allowed at its time, and never about the delivery.
 
-**Test.** "a wildcard gets no $ topic …" in `rabbitmq.test.js`, which is expected to fail.
+**Fix.** When a permission names a new `$` topic, the agent removes the bindings that would now be refused, and no publish to a `$` topic is allowed until it has. A user that is not confined cannot publish to a `$` topic that no permission names, while any permission to subscribe begins with a wildcard. [The options](../ending-rights.md#rabbitmq).
+
+**Cost.** That refusal, which the agent logs. A permission for the topic ends it.
+
+**Test.** "a wildcard gets no $ topic …" and "nor one that a permission names …" in `rabbitmq.test.js`.

@@ -21,6 +21,5 @@ All 10 seeds of the last failed before, and 300 passed once with the fix. The fi
 
 **Rejected.** "An era counts only against seats that its roster lists" leaves out a seat that it lists and has declared lost. "The side with more seats prevails" is wrong after a removal, and when a lost seat returns to a cluster that has since shrunk.
 
-**What is left.** The former seats [serve alone](h10-folder-from-before-the-cluster-grew.md) until they hear of a working cluster. A client that has used them has seen a higher epoch, and must be restarted.
-If both sides have changed their seats since they parted, neither gives way to the other's era or seats. Each then lacks a change of the other's, and has commits that giving way would lose.
-`OldMachinesTest.soDoesOneThatHasChangedItsSeatsToo` is expected to fail. [Long lineages](a-long-lineage-forgets-its-seats.md) were fixed later.
+**A limit.** The former seats [serve alone](h10-folder-from-before-the-cluster-grew.md) until they hear of a working cluster. A client that has used them has seen a higher epoch, and must be restarted.
+[Two sides that have both changed their seats](both-sides-of-a-fork-serve.md) and [long lineages](a-long-lineage-forgets-its-seats.md) were fixed later.

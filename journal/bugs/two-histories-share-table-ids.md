@@ -19,4 +19,5 @@ That put them above the seconds since 2025, to which [an era's ids jump](h6-clie
 
 **Limits.** Ids rise only where epochs do. Below level 4 they skip 1,000, since [the heap of 0.4.0 grows with the highest id](n19-table-ids-fill-the-heap.md).
 
-**Open** for tables made below level 5, whose format has no place for a history. `SecretSnapshotsTest.soItDoesBelowLevel5` is expected to fail.
+**Tables made below level 5** had no history. The first change of the schema at level 7 gives them the present one's, and the lock manager makes such a change by itself (`SchemaMigration`).
+Two histories that each migrate one old table give it two identities, so a listing that crosses between them starts again, which is safe. The test is `SecretSnapshotsTest.soItDoesIfRelease05MadeBoth`.

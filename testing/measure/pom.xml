@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlog-measure</artifactId>
@@ -14,6 +14,10 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-zones</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlog-simulation</artifactId>
@@ -17,11 +17,19 @@
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-standby</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
       <artifactId>twinlog-workload</artifactId>
     </dependency>
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-registry</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-zones</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -30,6 +38,11 @@
     <dependency>
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-broker</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,17 +1,16 @@
 import { setImmediate as nextPoll } from "node:timers/promises";
 import { Refusal } from "./agent.js";
-import { hasLeft, HeldPackets } from "./held-packets.js";
+import { hasLeft, HeldPackets, requireWanted } from "./held-packets.js";
 import { Retained } from "./retained.js";
-import { SessionWrites } from "./session-writes.js";
-import { hasSession, isStamp, joinStore, stampsIn, stampsOf } from "./sessions.js";
-import { RESERVED_ID, topicsOf } from "./stored-topics.js";
+import { StoredSessions } from "./stored-sessions.js";
+import { RESERVED_ID } from "./stored-topics.js";
 import { closeClient, Takeovers } from "./takeovers.js";
+import { Turns } from "./turns.js";
 import { unless } from "./unless.js";
 
 /**
  * @import { Aedes, Client, ConnectPacket } from "aedes"
  * @import { Agent, Connection, Rights } from "./agent.js"
- * @import { OlderSessions } from "./older-sessions.js"
  * @import { Persistence } from "./sessions.js"
  * @import { Wills } from "./wills.js"
  */
@@ -30,42 +29,41 @@ const denial = (reason, message) => new Refusal({ code: "denied", reason, messag
 /** @param {unknown} error */
 const isDenial = (error) => error instanceof Refusal && error.reason !== "unavailable";
 
-/** Ties Aedes's clients to the agent's connections. */
+/** Does Aedes's part of each step that the agent asks for in an admission, and ties its clients to the agent's connections. */
 export class Admissions {
   #broker;
   #agent;
-  #older;
   #wills;
   #timeoutMs;
   #takeovers;
-  #writes;
+  sessions;
   #retained;
   /** @type {WeakMap<Client, Arrival>} */
   #arrivals = new WeakMap();
-  /** The last admission in progress of each client ID. @type {Map<string, Promise<void>>} */
-  #latest = new Map();
+  #turns = new Turns();
   /** The client that was last let in with each ID, until it closes. @type {Map<string, { client: Client, user: string }>} */
   #owners = new Map();
   /** @type {WeakMap<Client, Promise<void>>} */
   #closings = new WeakMap();
+  /** Why this broker has closed a client. @type {WeakMap<Client, string>} */
+  #ends = new WeakMap();
   /** An entry outlasts its connection, for the will. @type {WeakMap<Client, Rights>} */
   rights = new WeakMap();
 
   /**
    * @param {Broker} broker
    * @param {Agent} agent
-   * @param {OlderSessions} older
+   * @param {import("./types.js").Options} options
    * @param {Wills} wills
    * @param {number} timeoutMs
    */
-  constructor(broker, agent, older, wills, timeoutMs) {
+  constructor(broker, agent, options, wills, timeoutMs) {
     this.#wills = wills;
     this.#broker = broker;
-    this.#older = older;
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
     this.#takeovers = new Takeovers(broker);
-    this.#writes = new SessionWrites(broker, (client) => void this.#close(client));
+    this.sessions = new StoredSessions(broker, agent, options, (id) => this.#closeAll(id));
     this.#retained = new Retained(broker);
   }
 
@@ -82,6 +80,15 @@ export class Admissions {
       },
       held: new HeldPackets(client, this.#retained),
     });
+  }
+
+  /**
+   * For `twinlog devices show`. Only the first counts.
+   * @param {Client} client
+   * @param {string} why
+   */
+  noteEnd(client, why) {
+    if (!this.#ends.has(client)) this.#ends.set(client, why);
   }
 
   /**
@@ -104,11 +111,9 @@ export class Admissions {
     const onClose = () =>
       (arrival.held.isEmpty || this.rights.has(client)) && end.abort(new Error("the client has left"));
     client.conn.once("close", onClose);
-    const run = () => this.#admitNow(client, { user, passwordBase64 }, arrival, end.signal);
-    const turn = this.#latest.get(client.id)?.then(run, run) ?? run();
-    const forget = () => this.#latest.get(client.id) === turn && this.#latest.delete(client.id);
-    this.#latest.set(client.id, turn);
-    turn.then(forget, forget);
+    const turn = this.#turns.take(client.id, () =>
+      this.#admitNow(client, { user, passwordBase64 }, arrival, end.signal),
+    );
     try {
       await unless(end.signal, turn);
       arrival.held.stopReadingAhead();
@@ -129,10 +134,8 @@ export class Admissions {
    * @param {boolean} isPlain whether Twinlog knows neither of its session's stamp nor of its end
    */
   async audit(id, isPlain) {
-    if (this.#latest.has(id) || this.#owners.has(id)) return { stored: true };
-    const store = this.#broker.persistence;
-    const [stamp] = await stampsOf(store, id);
-    return { stored: !!stamp || (await hasSession(store, { id }, isPlain)), stamp };
+    if (this.#turns.isTaken(id) || this.#owners.has(id)) return { stored: true };
+    return this.sessions.audit(id, isPlain);
   }
 
   /**
@@ -152,7 +155,7 @@ export class Admissions {
     };
     let mayHaveId = false;
     try {
-      const connection = await this.#agent.admit(request, {
+      await this.#agent.admit(request, {
         cameAt,
         signal,
         close: () => this.#close(client),
@@ -160,24 +163,15 @@ export class Admissions {
           mayHaveId = isEntitled;
           return this.#vet(client, rights, willTopic, isEntitled ? undefined : login.user);
         },
+        settle: (connection) => {
+          mayHaveId = true;
+          return this.#settle(client, connection, signal);
+        },
+        accept: (connection) => {
+          requireWanted(client, signal);
+          this.#accept(client, connection, login.user);
+        },
       });
-      mayHaveId = true;
-      if (client.conn.destroyed) this.#agent.release(connection);
-      else client.conn.once("close", () => this.#release(client, connection));
-      this.rights.set(client, connection);
-      const stamp = await this.#settleSession(client, connection, signal);
-      // If its closing ended later, Aedes would take the new client for it, and unregister that.
-      await this.#closeDisplaced(client);
-      requireWanted(client, signal);
-      if (client.clean) this.#writes.expectCleanStart(client, stamp);
-      connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
-      connection.onLogin = () =>
-        void this.#wills
-          .sign(client, login.user, connection.login)
-          .catch((error) => this.#broker.emit("clientError", client, error));
-      connection.onLogin();
-      this.#owners.set(client.id, { client, user: login.user });
-      this.#takeovers.guard(client);
       client.conn.once("close", deliver);
       // Aedes's own listener handles the held packets, and one of them may close the client.
       client.prependOnceListener("connected", () => client.closed || client.conn.off("close", deliver));
@@ -211,6 +205,36 @@ export class Admissions {
   }
 
   /**
+   * @param {Client} client
+   * @param {Connection} connection
+   * @param {AbortSignal} signal
+   */
+  async #settle(client, connection, signal) {
+    if (client.conn.destroyed) this.#agent.release(connection);
+    else client.conn.once("close", () => this.#release(client, connection));
+    this.rights.set(client, connection);
+    await this.sessions.settle(client, connection, signal);
+    // If its closing ended later, Aedes would take the new client for it, and unregister that.
+    await this.#closeAll(client.id);
+  }
+
+  /**
+   * @param {Client} client
+   * @param {Connection} connection
+   * @param {string} user
+   */
+  #accept(client, connection, user) {
+    connection.onRights = () => this.#endForbiddenSubscriptions(/** @type {Subscriber} */ (client), connection);
+    connection.onLogin = () =>
+      void this.#wills
+        .sign(client, user, connection.login)
+        .catch((error) => this.#broker.emit("clientError", client, error));
+    connection.onLogin();
+    this.#owners.set(client.id, { client, user });
+    this.#takeovers.guard(client);
+  }
+
+  /**
    * Whether another user has the ID on this broker. Its row may be missing, as after a reset.
    * @param {string} id
    * @param {string} user
@@ -232,15 +256,19 @@ export class Admissions {
    * @param {Client} client
    * @param {Connection} connection
    */
-  #release(client, connection) {
+  async #release(client, connection) {
     if (this.#owners.get(client.id)?.client === client) this.#owners.delete(client.id);
-    this.#agent.release(connection);
+    const hasDisconnected = /** @type {{ _disconnected?: boolean }} */ (client)._disconnected;
+    const why = this.#ends.get(client) ?? (hasDisconnected ? "left" : undefined);
+    this.#agent.release(connection, await this.sessions.receipts.handBack(client), why);
   }
 
-  /** @param {Client} client */
-  async #closeDisplaced({ id }) {
+  /** Closes the clients that have been let in with an ID. @param {string} id */
+  async #closeAll(id) {
     for (const displaced of [this.#owners.get(id)?.client, this.#broker.clients[id]]) {
-      if (displaced) await this.#close(displaced);
+      if (!displaced) continue;
+      this.noteEnd(displaced, "displaced");
+      await this.#close(displaced);
     }
   }
 
@@ -249,40 +277,6 @@ export class Admissions {
     const closing = this.#closings.get(client) ?? closeClient(client);
     this.#closings.set(client, closing);
     return closing;
-  }
-
-  /**
-   * Discards the stored session if a clean start has ended it, and stamps a new one. The client is let in only once Twinlog has
-   * recorded that, so a crash neither keeps the old session nor ends the new one. A write to the store is always awaited, since it
-   * must not reach the ID's next session.
-   * @param {Client} client
-   * @param {Connection} connection
-   * @param {AbortSignal} signal
-   * @returns {Promise<string>} the stamp of the session that it found and left, if any
-   */
-  async #settleSession(client, connection, signal) {
-    const store = this.#broker.persistence;
-    const topics = await unless(signal, topicsOf(store, client.id));
-    const [stamp = ""] = stampsIn(topics);
-    if (client.clean && !stamp && !connection.hasSessions) return stamp;
-    await unless(signal, this.#older.survey());
-    const brokers = await unless(signal, joinStore(store, connection.broker));
-    const bare = !!stamp && topics.every(isStamp);
-    const verdict = await this.#agent.request({ op: "judge", connection: connection.id, stamp, bare, brokers });
-    // Brokers go on queueing for a session whose subscriptions and stamp their store has lost.
-    const isMarked = [connection.broker, ...brokers].some((name) => connection.staleOn.includes(name));
-    if (verdict.stale || (isMarked && (await topicsOf(store, client.id)).length === 0)) {
-      await this.#closeDisplaced(client);
-      await this.#writes.discard(client.id, stamp, () => requireWanted(client, signal));
-    } else if (!stamp && connection.hasSessions) {
-      requireWanted(client, signal);
-      await this.#writes.finishDiscard(client.id);
-    }
-    requireWanted(client, signal);
-    const left = verdict.stale ? "" : stamp;
-    if (!client.clean) await this.#writes.enter(client, verdict.stale ? [] : topics, verdict.stamp);
-    await this.#agent.request({ op: "record", connection: connection.id, brokers });
-    return left;
   }
 
   /**
@@ -304,10 +298,4 @@ function addressOf({ conn }) {
   return conn.remoteFamily === "IPv6"
     ? `[${conn.remoteAddress}]:${conn.remotePort}`
     : `${conn.remoteAddress}:${conn.remotePort}`;
-}
-
-/** @type {(client: Client, signal: AbortSignal) => void} */
-function requireWanted(client, signal) {
-  signal.throwIfAborted();
-  if (hasLeft(client)) throw new Error("the connection has ended");
 }

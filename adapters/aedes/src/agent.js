@@ -16,10 +16,27 @@ export class Refusal extends Error {
 /** The socket to the agent has closed before a request was answered. */
 class LostAgent extends Error {}
 
+/** The first line on each socket says which version of the protocol this adapter speaks. */
+export const HELLO = { op: "hello", version: 8 };
+
+/** What the agent calls the adapter's own refusals. @type {Record<string, string>} */
+const WHY_WITHDRAWN = { will: "forbidden_topic", id_in_use: "id_in_use" };
+
 /** More would keep new clients waiting behind them. */
 const MOST_OPEN_RESUMPTIONS = 1024;
 
 /** @typedef {{ publish: Topics, subscribe: Topics }} Rights */
+
+/**
+ * A broker's part in one CONNECT.
+ * @typedef {object} Connector
+ * @property {number} cameAt by `performance.now()`
+ * @property {AbortSignal} signal withdraws the admission
+ * @property {(rights: Rights, isEntitled: boolean) => Promise<void>} vet fails if the client is not to have its ID
+ * @property {(connection: Connection) => Promise<void>} settle has the stored session judged, obeys, and has that recorded
+ * @property {(connection: Connection) => void} accept
+ * @property {() => void} close closes the client's connection
+ */
 
 /** An admitted client, with its present rights. */
 export class Connection {
@@ -27,6 +44,12 @@ export class Connection {
   endedBy;
   /** Set while its resumption waits to be tried again. @type {NodeJS.Timeout | undefined} */
   retry;
+  /** Whether the agent holds it on the present socket. */
+  isHeld = true;
+  /** The open messages of QoS 2 that it got from the agent or, once it has closed, that it leaves. @type {string | undefined} */
+  receipts;
+  /** Whether it has closed, and is to be resumed only to hand back its receipts. */
+  hasClosed = false;
 
   /**
    * @param {Message} admission
@@ -95,7 +118,11 @@ export class Agent {
 
   /**
    * @param {import("./types.js").Options} options
-   * @param {{ report(lostSocket: AbortSignal): void, audit(clientId: string, isPlain: boolean): Promise<Message> }} sessions
+   * @param {object} sessions
+   * @param {(lostSocket: AbortSignal) => void} sessions.report
+   * @param {(clientId: string, isPlain: boolean) => Promise<Message>} sessions.audit
+   * @param {(clientId: string) => Promise<Message>} sessions.find
+   * @param {(clientId: string) => void} sessions.onMoved
    */
   constructor({ socket, warn = console.warn }, sessions) {
     this.#sessions = sessions;
@@ -109,23 +136,32 @@ export class Agent {
   }
 
   /**
-   * Has the user checked, and only then takes the ID. It fails with a {@link Refusal}, or with the signal's reason.
+   * Does each step that the agent's handshake asks for. It fails with a {@link Refusal}, or with the signal's reason.
    * @param {Message} fields those of a `check`
-   * @param {object} client
-   * @param {number} client.cameAt by `performance.now()`
-   * @param {AbortSignal} client.signal withdraws the admission
-   * @param {(rights: Rights, isEntitled: boolean) => Promise<void>} client.vet fails if the client is not to have its ID
-   * @param {() => void} client.close closes the client's connection
+   * @param {Connector} connector
+   */
+  async admit(fields, connector) {
+    const connection = await this.#take(fields, connector);
+    await connector.settle(connection);
+    connector.accept(connection);
+  }
+
+  /**
+   * Begins again if the socket is lost before the ID is taken.
+   * @param {Message} fields
+   * @param {Pick<Connector, "cameAt" | "signal" | "vet" | "close">} connector
    * @returns {Promise<Connection>}
    */
-  async admit(fields, { cameAt, signal, vet, close }) {
+  async #take(fields, { cameAt, signal, vet, close }) {
     for (;;) {
       await this.#socket(signal);
       const lostSocket = this.#lostSocket.signal;
       let withdraw = () => {};
+      /** @type {string | undefined} */
+      let why;
       try {
         const { admission, rights, entitled } = await this.request({ op: "check", ...fields });
-        withdraw = () => void (lostSocket.aborted || this.#link.send({ op: "withdraw", admission }));
+        withdraw = () => void (lostSocket.aborted || this.#link.send({ op: "withdraw", admission, why }));
         await vet(rights, entitled);
         signal.throwIfAborted();
         if (lostSocket.aborted) continue;
@@ -139,6 +175,7 @@ export class Agent {
           },
         );
       } catch (error) {
+        if (error instanceof Refusal) why = WHY_WITHDRAWN[error.reason];
         withdraw();
         if (!(error instanceof LostAgent)) throw error;
       } finally {
@@ -196,11 +233,19 @@ export class Agent {
     };
   }
 
-  /** @param {Connection} connection */
-  release(connection) {
+  /**
+   * @param {Connection} connection
+   * @param {string} [receipts] those that are still open
+   * @param {string} [why] what has ended it, if this broker knows
+   */
+  release(connection, receipts = connection.receipts, why = undefined) {
+    if (!connection.isHeld && !connection.endedBy && receipts !== connection.receipts) {
+      Object.assign(connection, { receipts, hasClosed: true });
+      return;
+    }
     clearTimeout(connection.retry);
     this.#connections.delete(connection.id);
-    this.#link.send({ op: "release", connection: connection.id });
+    this.#link.send({ op: "release", connection: connection.id, receipts, why });
   }
 
   /** The agent then releases whatever is left. */
@@ -212,13 +257,17 @@ export class Agent {
 
   #onLostSocket() {
     this.#lostSocket.abort();
-    this.#connections.forEach((connection) => clearTimeout(connection.retry));
+    for (const connection of this.#connections.values()) {
+      clearTimeout(connection.retry);
+      connection.isHeld = false;
+    }
     this.#requests.forEach((fail) => fail(new LostAgent("Twinlog's agent has gone")));
     this.#requests.clear();
   }
 
   #catchUp() {
     this.#lostSocket = new AbortController();
+    this.#link.send(HELLO);
     this.#sessions.report(this.#lostSocket.signal);
     this.#unresumed = [...this.#connections.values()];
     this.#openResumptions = 0;
@@ -245,7 +294,9 @@ export class Agent {
       const answer = this.#withRights(line);
       this.#openResumptions--;
       this.#resumeSome();
-      if (!this.#connections.has(connection.id)) {
+      connection.isHeld = !answer.error;
+      const isAnswered = !answer.error || answer.error.code === "denied";
+      if (!this.#connections.has(connection.id) || (connection.hasClosed && isAnswered)) {
         this.release(connection);
       } else if (!answer.error) {
         connection.update(answer);
@@ -264,7 +315,19 @@ export class Agent {
     if (event.event === "close") connection?.end(event.why, event.publish);
     else if (event.event === "rights") connection?.update(event);
     else if (event.event === "restored") this.#sessions.report(this.#lostSocket.signal);
+    else if (event.event === "moved") this.#sessions.onMoved(event.client);
     else if (event.event === "audit") this.#audit(event, this.#lostSocket.signal);
+    else if (event.event === "find") this.#find(event.client, this.#lostSocket.signal);
+  }
+
+  /**
+   * If the store fails, the broker that asked gets no answer, and tells its client to try again.
+   * @param {string} client
+   * @param {AbortSignal} lostSocket
+   */
+  async #find(client, lostSocket) {
+    const found = await this.#sessions.find(client).catch(() => undefined);
+    if (found && !lostSocket.aborted) this.#link.send({ op: "found", client, ...found });
   }
 
   /**

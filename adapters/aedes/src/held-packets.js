@@ -16,6 +16,12 @@ const MOST_HELD_BYTES = 16 << 20;
 export const hasLeft = (client) =>
   client.closed || client.conn.destroyed || !!(/** @type {any} */ (client.conn)._readableState?.ended);
 
+/** @type {(client: Client, signal: AbortSignal) => void} */
+export function requireWanted(client, signal) {
+  signal.throwIfAborted();
+  if (hasLeft(client)) throw new Error("the connection has ended");
+}
+
 /** What a client has sent behind its CONNECT. Aedes drops that if the client leaves before its CONNACK. */
 export class HeldPackets {
   #client;
@@ -25,8 +31,6 @@ export class HeldPackets {
   #buffer;
   #usualLimit;
   #isDropped = false;
-  #cameAt = Date.now();
-
   #retained;
   #timing;
 
@@ -93,10 +97,7 @@ export class HeldPackets {
       // The program's hook may change a topic.
       for (const message of messages) await authorize(client, message).then(() => allowed.push(message));
     } finally {
-      await this.#retained.yieldToLater(
-        allowed.filter(({ retain }) => retain),
-        this.#cameAt,
-      );
+      await this.#retained.yieldToLater(allowed.filter(({ retain }) => retain));
       for (const message of allowed) await publish(message, client);
     }
   }

@@ -1,6 +1,6 @@
 import { Admissions } from "./admissions.js";
 import { Agent } from "./agent.js";
-import { OlderSessions } from "./older-sessions.js";
+import { deliverOvertakenMessages } from "./overtaken-messages.js";
 import { hideStamps } from "./sessions.js";
 import { RESERVED_ID } from "./stored-topics.js";
 import { Wills } from "./wills.js";
@@ -13,30 +13,45 @@ const BETWEEN_BROKERS = /^\$SYS\/(sub|twinlog|[^/]*\/(new|birth|heartbeat|twinlo
 const UNAVAILABLE = 3;
 
 /** The CONNACK of MQTT 3.1.1 for each reason of a refusal. @type {Record<string, number>} */
-const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5 };
+const RETURN_CODES = { bad_id: 2, id_in_use: 2, bad_user: 4, limit: 5, will: 5, banned: 5 };
 
 /** @type {typeof import("./types.js").useTwinlog} */
 export function useTwinlog(broker, options) {
   if (options.storedClients !== undefined && typeof options.storedClients !== "function") {
     throw new TypeError("options.storedClients must be a function that gives client IDs");
   }
+  if (options.formerBrokers !== undefined && !Array.isArray(options.formerBrokers)) {
+    throw new TypeError("options.formerBrokers must be an array of names");
+  }
   let onReported = () => {};
+  /** @type {(error: Error) => void} */
+  let onUnsafe;
+  /** @type {Promise<void>} */
+  const ready = new Promise((resolve, reject) => ([onReported, onUnsafe] = [resolve, reject]));
+  /** Why no client may connect, if the store is not this broker's. @type {Error | undefined} */
+  let unsafe;
   const agent = new Agent(options, {
-    report: async (lostSocket) => (await older.report(lostSocket)) && onReported(),
+    report: (lostSocket) =>
+      admissions.sessions.older.report(lostSocket).then(
+        (isDone) => isDone && onReported(),
+        (error) => onUnsafe((unsafe = error)),
+      ),
     audit: (clientId, isPlain) => admissions.audit(clientId, isPlain),
+    find: (clientId) => admissions.sessions.older.find(clientId),
+    onMoved: (clientId) => admissions.sessions.onMoved(clientId),
   });
-  /** @type {OlderSessions} */
-  const older = new OlderSessions(/** @type {Broker} */ (broker).persistence, agent, options);
   const timeoutMs = options.timeoutMs ?? 15_000;
   const wills = new Wills(/** @type {Broker} */ (broker), agent, timeoutMs);
   /** @type {Admissions} */
-  const admissions = new Admissions(/** @type {Broker} */ (broker), agent, older, wills, timeoutMs);
+  const admissions = new Admissions(/** @type {Broker} */ (broker), agent, options, wills, timeoutMs);
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   const { rights } = admissions;
   hideStamps(/** @type {Broker} */ (broker).persistence);
   broker.on("closed", () => agent.close());
+  broker.on("keepaliveTimeout", (client) => admissions.noteEnd(client, "keep_alive"));
 
   broker.preConnect = (client, packet, done) => {
+    deliverOvertakenMessages(client);
     admissions.onConnect(client, packet);
     preConnect.call(broker, client, packet, (error, passed) => {
       done(error, passed);
@@ -48,6 +63,7 @@ export function useTwinlog(broker, options) {
   broker.authenticate = (client, user, password, done) =>
     authenticate.call(broker, client, user, password, (error, passed) => {
       if (error || !passed) return done(error, passed);
+      if (unsafe) return done(Object.assign(unsafe, { returnCode: UNAVAILABLE }), false);
       admissions.admit(client, user ?? "", password?.toString("base64") ?? "").then(
         () => done(null, true),
         (refusal) => done(Object.assign(refusal, { returnCode: RETURN_CODES[refusal.reason] ?? UNAVAILABLE }), false),
@@ -57,12 +73,15 @@ export function useTwinlog(broker, options) {
   broker.authorizePublish = (client, packet, done) => {
     // A will that a dead broker has left comes with no client, or with the ID's next one. Aedes soon clears a client's own.
     const isLeftBehind = "brokerId" in packet && packet !== /** @type {any} */ (client)?.will;
+    const onAnswer = admissions.sessions.receipts.notePublish(client, packet);
     authorizePublish.call(broker, client, packet, (error) => {
+      onAnswer?.();
       if (error) return done(error);
       if (BETWEEN_BROKERS.test(packet.topic))
         return done(new Error("a client may not publish to the brokers' own topics"));
       const isAllowed = !client || !!rights.get(client)?.publish.include(packet.topic);
       if (isLeftBehind) return wills.sweep(/** @type {any} */ (packet), isAllowed, () => done(null));
+      if (client && !isAllowed) admissions.noteEnd(client, "forbidden_topic");
       done(isAllowed ? null : new Error("the client may not publish to this topic"));
     });
   };
@@ -83,5 +102,5 @@ export function useTwinlog(broker, options) {
   broker.authorizeForward = (client, packet) =>
     rights.get(client)?.subscribe.include(packet.topic) ? authorizeForward.call(broker, client, packet) : null;
 
-  return { ready: new Promise((resolve) => (onReported = resolve)) };
+  return { ready };
 }

@@ -25,6 +25,7 @@ export function separateReceipts(store, stampOf) {
     const isOwn = stored.brokerId?.startsWith(STAMP)
       ? stored.brokerId === labelOf(client)
       : stampOf(client) &&
+        packet.dup &&
         stored.topic === packet.topic &&
         Buffer.from(stored.payload ?? "").equals(Buffer.from(packet.payload ?? ""));
     if (packet.cmd === "publish" && !isOwn) throw new Error("no such packet");

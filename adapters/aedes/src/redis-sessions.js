@@ -1,61 +1,28 @@
 import { randomUUID } from "node:crypto";
-import { createRequire } from "node:module";
+import { CLIENTS, connectionOf, ownerOf, queueOf, subscriptionsOf } from "./redis-connection.js";
+import { keyOf } from "./queues.js";
 import { RedisWrites } from "./redis-writes.js";
 import { replaced, stampsIn } from "./sessions.js";
-import { RESERVED_ID, STAMP } from "./stored-topics.js";
+import { BACKLOG, STAMP } from "./stored-topics.js";
 import { SubscriptionNews } from "./subscription-news.js";
 
 /**
  * @import { Broker } from "./admissions.js"
  * @import { Command, Condition, Redis } from "./redis-writes.js"
- * @import { Persistence, Recipient } from "./sessions.js"
+ * @import { Packet, Persistence, Recipient } from "./sessions.js"
  */
 
-// The keys of aedes-persistence-redis.
-const CLIENTS = "clients";
-/** @param {string} id */
-const subscriptionsOf = (id) => `client:${encodeURIComponent(id)}`;
-/** @param {string} subscriptions */
-const ownerOf = (subscriptions) => decodeURIComponent(subscriptions.slice(subscriptionsOf("").length));
-/** @param {string} id */
-const queueOf = (id) => `outgoing:${encodeURIComponent(id)}`;
+/** What a queue has for a message. @param {Packet} message */
+const messageOf = (message) => `packet:${keyOf(message)}`;
 
 /** That a session has this stamp, or has none if that is empty. @type {(id: string, stamp: string) => Condition} */
 const hasStamp = (id, stamp) =>
   stamp ? { hash: subscriptionsOf(id), has: STAMP + stamp } : { hash: subscriptionsOf(id), lacksPrefix: STAMP };
 
-/** The store reads each subscription as MessagePack: here `{ topic, qos: 0 }`. @type {(id: string, stamp: string) => Command} */
-function putStamp(id, stamp) {
-  const topic = STAMP + stamp;
+/** The store reads each subscription as MessagePack: here `{ topic, qos: 0 }`. @type {(id: string, topic: string) => Command} */
+function putTopic(id, topic) {
   const packed = `\x82\xa5topic\xd9${String.fromCharCode(topic.length)}${topic}\xa3qos\x00`;
   return ["hset", subscriptionsOf(id), topic, Buffer.from(packed, "latin1")];
-}
-
-/**
- * That store keeps its connection private. So this watches which one it sends a read to.
- * @param {Persistence} store
- * @returns {Redis | undefined}
- */
-function connectionOf(store) {
-  const clients = Object.entries(createRequire(process.execPath).cache)
-    .filter(([file]) => /io(redis|valkey).*commander\.js$/i.test(file))
-    .map(([, module]) => module?.exports.default?.prototype)
-    .filter((methods) => methods?.hgetallBuffer);
-  /** @type {any} */
-  let found;
-  const originals = clients.map((methods) => methods.hgetallBuffer);
-  clients.forEach((methods, i) => {
-    methods.hgetallBuffer = function (/** @type {unknown[]} */ ...words) {
-      if (words[0] === subscriptionsOf(RESERVED_ID)) found ??= this;
-      return originals[i].apply(this, words);
-    };
-  });
-  try {
-    store.subscriptionsByClient({ id: RESERVED_ID }).catch(() => {});
-  } finally {
-    clients.forEach((methods, i) => (methods.hgetallBuffer = originals[i]));
-  }
-  return found;
 }
 
 /**
@@ -91,8 +58,8 @@ export class RedisSessions {
   }
 
   /**
-   * The store queues by its own copy of the subscriptions, which may be behind. It saves the message, and then pushes its key once
-   * for each subscription. This gives those pushes their condition.
+   * The store queues by its own copy of the subscriptions, which may be behind. It saves the message, and then pushes its key for
+   * each subscription or, from its release 12, for each client. This gives those pushes their condition.
    * @param {Persistence} store
    */
   #guardQueues(store) {
@@ -100,7 +67,7 @@ export class RedisSessions {
     const expected = new Map();
     const enqueue = store.outgoingEnqueueCombi.bind(store);
     store.outgoingEnqueueCombi = async (recipients, packet, ...rest) => {
-      const message = `packet:${packet.brokerId}:${packet.brokerCounter}`;
+      const message = messageOf(packet);
       const queues = new Map(recipients.map(({ clientId }) => [queueOf(clientId), /** @type {Recipient[]} */ ([])]));
       recipients.forEach((recipient) => queues.get(queueOf(recipient.clientId))?.push(recipient));
       expected.set(message, queues);
@@ -111,11 +78,13 @@ export class RedisSessions {
       }
     };
     const push = this.#redis.rpush.bind(this.#redis);
-    this.#redis.rpush = (queue, ...items) => {
-      const recipient = expected.get(items[0])?.get(queue)?.pop();
-      if (!recipient?.topic) return push(queue, ...items);
-      const { clientId, topic } = recipient;
-      return this.#writeQueueIf(clientId, { hash: subscriptionsOf(clientId), has: topic }, ["rpush", queue, ...items]);
+    this.#redis.rpush = async (queue, ...items) => {
+      const recipients = expected.get(items[0])?.get(queue) ?? [];
+      if (!recipients[0]?.topic) return push(queue, ...items);
+      for (const { clientId, topic = "" } of recipients) {
+        const isSubscribed = { hash: subscriptionsOf(clientId), has: topic };
+        if (await this.#writeQueueIf(clientId, isSubscribed, ["rpush", queue, ...items])) return;
+      }
     };
   }
 
@@ -176,7 +145,10 @@ export class RedisSessions {
   async restamp(id, stamp, former) {
     const isStamped = () => this.#writes.writeIf(hasStamp(id, stamp), []);
     const replace = () =>
-      this.#writes.writeIf(hasStamp(id, former), [putStamp(id, stamp), ["hdel", subscriptionsOf(id), STAMP + former]]);
+      this.#writes.writeIf(hasStamp(id, former), [
+        putTopic(id, STAMP + stamp),
+        ["hdel", subscriptionsOf(id), STAMP + former],
+      ]);
     // A write whose answer was lost is sent again, and then finds its own stamp.
     if (!(await isStamped()) && !(await replace()) && !(await isStamped())) return false;
     await Promise.all([this.#redis.call("sadd", CLIENTS, id), this.#news.tellOfStamp(id, stamp)]);
@@ -195,12 +167,51 @@ export class RedisSessions {
     const unsubscribe = ["del", subscriptionsOf(id)];
     if (this.#redis.isCluster) {
       // The stamp goes last, so that the next admission repeats what this one leaves undone. An ID left in CLIENTS does no harm.
-      await this.#writes.writeIf(isSame, stamp ? [unsubscribe, putStamp(id, stamp)] : [unsubscribe]);
+      await this.#writes.writeIf(isSame, stamp ? [unsubscribe, putTopic(id, STAMP + stamp)] : [unsubscribe]);
       await this.#writeQueueIf(id, isSame, ["del", queueOf(id)]);
       await this.#writes.writeIf(isSame, [unsubscribe]);
     } else {
       await this.#writes.writeIf(isSame, [unsubscribe, ["del", queueOf(id)], ["srem", CLIENTS, id]]);
     }
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp empty if the session has none
+   * @param {string[]} topics those to end
+   */
+  async retire(id, stamp, topics) {
+    await this.#news.tellOfEnd(id, stamp ? [STAMP + stamp, ...topics] : topics);
+    /** @type {Command[]} */
+    const removals = topics.map((topic) => ["hdel", subscriptionsOf(id), topic]);
+    if (!(await this.#writes.writeIf(hasStamp(id, stamp), [putTopic(id, BACKLOG), ...removals]))) throw replaced();
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp
+   */
+  async forgetBacklog(id, stamp) {
+    await this.#writes.writeIf(hasStamp(id, stamp), [["hdel", subscriptionsOf(id), BACKLOG]]);
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp
+   * @param {Packet[]} messages
+   */
+  async unqueue(id, stamp, messages) {
+    const items = messages.map((each) => (each.cmd === "pubrel" ? `${queueOf(id)}:${keyOf(each)}` : messageOf(each)));
+    await Promise.all(items.map((item) => this.#writeQueueIf(id, hasStamp(id, stamp), ["lrem", queueOf(id), 0, item])));
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} filter shows that the session is still there
+   * @param {string} stamp
+   */
+  async stampOlder(id, filter, stamp) {
+    await this.#writes.writeIf({ ...hasStamp(id, ""), has: filter }, [putTopic(id, STAMP + stamp)]);
   }
 
   /** Deletes a queue that has neither a stamp nor a subscription. @param {string} id */

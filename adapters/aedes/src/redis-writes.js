@@ -14,6 +14,7 @@ import { backOffMs } from "./link.js";
  * @property {(key: string, fields: Record<string, Buffer>, ...rest: unknown[]) => Promise<unknown>} hmsetBuffer
  * @property {(key: string, fields: string[], ...rest: unknown[]) => Promise<unknown>} hdel
  * @property {(commands: Command[]) => { exec(): Promise<[Error | null, unknown][] | null> }} multi
+ * @property {(key: string, options: { count: number }) => import("node:stream").Readable} sscanStream
  * @property {(options: object) => Redis} duplicate
  * @property {(event: "error", listener: () => void) => Redis} on
  * @property {() => void} disconnect
@@ -22,17 +23,19 @@ import { backOffMs } from "./link.js";
 /**
  * @typedef {string | number | Buffer} Word
  * @typedef {[name: string, key: string, ...words: Word[]]} Command
- * @typedef {{ hash: string, has: string } | { hash: string, lacksPrefix: string }} Condition on the names of a hash's fields
+ * @typedef {{ hash: string, has?: string, lacksPrefix?: string }} Condition on the names of a hash's fields
  * @typedef {{ condition: Condition, commands: Command[], resolve(held: boolean): void, reject(error: unknown): void }} Write
  */
 
-/** KEYS has the hash, and each command's key. ARGV has the condition, and then each command's name, count of words, and words. */
+/**
+ * KEYS has the hash, and each command's key. ARGV has the condition's two parts, each behind a "=" or left empty, and then each
+ * command's name, count of words, and words.
+ */
 const WRITE_IF = `
-  if ARGV[1] == "has" then
-    if redis.call("HEXISTS", KEYS[1], ARGV[2]) == 0 then return 0 end
-  else
+  if ARGV[1] ~= "" and redis.call("HEXISTS", KEYS[1], ARGV[1]:sub(2)) == 0 then return 0 end
+  if ARGV[2] ~= "" then
     for _, field in ipairs(redis.call("HKEYS", KEYS[1])) do
-      if field:sub(1, #ARGV[2]) == ARGV[2] then return 0 end
+      if field:sub(1, #ARGV[2] - 1) == ARGV[2]:sub(2) then return 0 end
     end
   end
   local at = 3
@@ -55,10 +58,11 @@ const NEVER_RECONNECTS = {
 };
 
 /** @type {(redis: Redis, condition: Condition) => Promise<boolean>} */
-async function holds(redis, condition) {
-  if ("has" in condition) return Number(await redis.call("hexists", condition.hash, condition.has)) === 1;
-  const fields = /** @type {string[]} */ (await redis.call("hkeys", condition.hash));
-  return !fields.some((field) => field.startsWith(condition.lacksPrefix));
+async function holds(redis, { hash, has, lacksPrefix }) {
+  if (has !== undefined && Number(await redis.call("hexists", hash, has)) === 0) return false;
+  if (lacksPrefix === undefined) return true;
+  const fields = /** @type {string[]} */ (await redis.call("hkeys", hash));
+  return !fields.some((field) => field.startsWith(lacksPrefix));
 }
 
 /** @param {Promise<unknown>} answer */
@@ -99,13 +103,18 @@ export class RedisWrites {
     }
     if (means === "script") {
       const keys = [condition.hash, ...commands.map(([, key]) => key)];
-      const test = "has" in condition ? ["has", condition.has] : ["lacks", condition.lacksPrefix];
+      const test = [condition.has, condition.lacksPrefix].map((part) => (part === undefined ? "" : `=${part}`));
       const words = commands.flatMap(([name, , ...rest]) => [name, rest.length, ...rest]);
       return Number(await this.#redis.eval(WRITE_IF, keys.length, [...keys, ...test, ...words])) === 1;
     }
     if (!(await holds(this.#redis, condition))) return false;
     await Promise.all(commands.map((command) => this.#redis.call(...command)));
     return true;
+  }
+
+  /** If not, a write only reads its condition first. */
+  async haveConditions() {
+    return (await (this.#means ??= this.#findMeans())) !== "neither";
   }
 
   close() {
@@ -169,7 +178,9 @@ export class RedisWrites {
 function independent(writes) {
   const [grown, shrunk] = [new Set(), new Set()];
   for (const [i, { condition, commands }] of writes.entries()) {
-    if (("has" in condition ? shrunk : grown).has(condition.hash)) return writes.slice(0, i);
+    const { hash, has, lacksPrefix } = condition;
+    if ((has !== undefined && shrunk.has(hash)) || (lacksPrefix !== undefined && grown.has(hash)))
+      return writes.slice(0, i);
     commands.forEach(([name, key]) => (name === "hset" ? grown : shrunk).add(key));
   }
   return writes;

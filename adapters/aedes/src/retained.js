@@ -13,7 +13,7 @@ const MOST_KNOWN_CLEARINGS = 100_000;
 /** Keeps a retained message that was held behind a CONNECT from replacing a later one. */
 export class Retained {
   #store;
-  /** When each held message came, by its payload, which Aedes does not copy. @type {WeakMap<object, number>} */
+  /** When each held message came. @type {WeakMap<object, number>} */
   #heldSince = new WeakMap();
   /** When each topic was last cleared, oldest first. @type {Map<string, number>} */
   #clearings = new Map();
@@ -22,8 +22,16 @@ export class Retained {
   constructor(broker) {
     const store = (this.#store = broker.persistence);
     const put = store.storeRetained.bind(store);
+    const publish = /** @type {(packet: object, ...rest: unknown[]) => void} */ (broker.publish.bind(broker));
+    /** That of the message which is being published. Aedes gives the store a copy of it, at once. @type {number | undefined} */
+    let heldSince;
+    broker.publish = (packet, ...rest) => {
+      heldSince = this.#heldSince.get(packet);
+      publish(packet, ...rest);
+      heldSince = undefined;
+    };
     store.storeRetained = (packet, ...rest) => {
-      const twinlogAt = this.#heldSince.get(Object(packet.payload)) ?? Date.now();
+      const twinlogAt = heldSince ?? Date.now();
       if (!packet.payload?.length) {
         const payload = `${digestOf(packet)} ${twinlogAt}`;
         broker.publish({ cmd: "publish", topic: CLEARED, payload, qos: 0, dup: false, retain: false }, () => {});
@@ -49,26 +57,24 @@ export class Retained {
    * @param {Packet} packet
    * @param {number} cameAt by `Date.now()`
    */
-  noteArrival({ retain, payload }, cameAt) {
-    if (retain) this.#heldSince.set(Object(payload), cameAt);
+  noteArrival(packet, cameAt) {
+    this.#heldSince.set(packet, cameAt);
   }
 
   /**
    * Those whose topic has been set or cleared since they came are no longer to be retained.
    * @param {Packet[]} messages
-   * @param {number} connectedAt for those whose payload a hook has replaced
    */
-  async yieldToLater(messages, connectedAt) {
+  async yieldToLater(messages) {
     if (messages.length === 0) return;
     const setAt = new Map();
     const topics = [...new Set(messages.map(({ topic }) => `${topic}`))];
     for await (const { topic, twinlogAt } of this.#store.createRetainedStreamCombi(topics)) setAt.set(topic, twinlogAt);
     for (const message of messages) {
-      const cameAt = this.#heldSince.get(Object(message.payload)) ?? connectedAt;
+      const cameAt = this.#heldSince.get(message) ?? Date.now();
       // A time that has not yet come is that of a clock which is ahead, and says nothing.
       const isLater = (at = 0) => cameAt < at && at <= Date.now();
       if (isLater(setAt.get(message.topic)) || isLater(this.#clearings.get(digestOf(message)))) message.retain = false;
-      else this.#heldSince.set(Object(message.payload), cameAt);
     }
   }
 }

@@ -1,16 +1,16 @@
 import { randomUUID } from "node:crypto";
-import { clearMessages, dropStrayMessages } from "./queues.js";
+import { changeEach, clearer, isParked, parkingIds, validIds, watchEnqueues } from "./queues.js";
 import { separateReceipts } from "./receipts.js";
 import { RedisSessions } from "./redis-sessions.js";
 import { replaced, stampsIn } from "./sessions.js";
 import { StampRenewal } from "./stamp-renewal.js";
-import { addTopic, FIRST_STAMP, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
+import { addTopic, BACKLOG, FIRST_STAMP, removeTopics, RESERVED_ID, STAMP, topicsOf } from "./stored-topics.js";
 import { onRemoval } from "./subscription-news.js";
 
 /**
  * @import { Client } from "aedes"
  * @import { Broker } from "./admissions.js"
- * @import { Owner, Persistence } from "./sessions.js"
+ * @import { Owner, Packet, Persistence } from "./sessions.js"
  */
 
 /**
@@ -22,10 +22,7 @@ export class SessionWrites {
   #redis;
   /** @type {Promise<boolean> | undefined} */
   #trial;
-  /** @type {boolean | undefined} */
-  #dropsQueues;
-  /** Whether the store broadcasts its changes. It has done so by the end of the trial. */
-  #isShared = false;
+  #awaitEnqueues;
   /** The stamp of the session that each client's clean start is to end. @type {WeakMap<Owner, string>} */
   #cleanStarts = new WeakMap();
 
@@ -45,13 +42,11 @@ export class SessionWrites {
     if (!store.cleanIncoming)
       separateReceipts(store, (client) => this.#firstStamps.get(client) ?? this.#stamps.get(client));
     onRemoval(broker, (id, topics) => {
-      this.#isShared = true;
       const client = broker.clients[id];
       if (client && topics.includes(STAMP + this.#stamps.get(client))) onEnded(client);
     });
     if (this.#redis) this.#guardRemovals(this.#redis);
-    else
-      dropStrayMessages(store, (client) => this.#isShared && this.#dropsQueues === false && this.#stamps.has(client));
+    else this.#awaitEnqueues = watchEnqueues(store);
   }
 
   /** @param {RedisSessions} redis */
@@ -102,7 +97,6 @@ export class SessionWrites {
    * @param {string | undefined} stamp its new stamp, if it gets one
    */
   async enter(client, topics, stamp) {
-    if (!this.#redis) await this.#dropsWholeQueues();
     const [judged = ""] = stampsIn(topics);
     const first = topics.find((topic) => topic.startsWith(FIRST_STAMP))?.slice(FIRST_STAMP.length);
     this.keepStamped(client, stamp ?? judged);
@@ -150,13 +144,85 @@ export class SessionWrites {
       await store.cleanIncoming({ id });
     }
     if (this.#redis) return this.#redis.discard(id, judged, await topicsIfSame());
-    if (await this.#dropsWholeQueues()) return removeTopics(store, id, [...(await topicsIfSame()), STAMP]);
     const filters = (await topicsIfSame()).filter((topic) => !topic.startsWith(STAMP));
     await removeTopics(store, id, filters);
-    await clearMessages(store, id, store.outgoingStream({ id }), topicsIfSame);
+    await this.#awaitEnqueues?.();
+    if (await this.#dropsWholeQueues()) return removeTopics(store, id, [...(await topicsIfSame()), STAMP]);
+    await changeEach(store.outgoingStream({ id }), clearer(store, id, parkingIds()), topicsIfSame);
     // The stamp goes last, so that what a crash leaves is still known to be stale.
     await topicsIfSame();
     await store.cleanSubscriptions({ id });
+  }
+
+  /**
+   * Ends a session's subscriptions, and keeps its stamp and its queue.
+   * @param {string} id
+   * @param {string} judged
+   */
+  async retire(id, judged) {
+    const topics = await this.#topicsIfSame(id, judged);
+    const ended = topics.filter((topic) => !topic.startsWith(STAMP) && topic !== BACKLOG);
+    if (ended.length === 0) return;
+    if (this.#redis) return this.#redis.retire(id, judged, ended);
+    await addTopic(this.#store, id, BACKLOG);
+    await removeTopics(this.#store, id, ended);
+    await this.#awaitEnqueues?.();
+  }
+
+  /**
+   * Lets a client into a session that has only the queue of an outdated one.
+   * @param {Owner} client
+   * @param {string} judged
+   * @param {string} stamp
+   */
+  async beginAnew(client, judged, stamp) {
+    await this.retire(client.id, judged);
+    await this.#store.cleanIncoming?.({ id: client.id });
+    await this.restamp(client.id, judged, stamp);
+    this.keepStamped(client, stamp);
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp
+   */
+  forgetBacklog(id, stamp) {
+    return this.#redis ? this.#redis.forgetBacklog(id, stamp) : removeTopics(this.#store, id, [BACKLOG]);
+  }
+
+  /**
+   * Keeps queued messages from being cleared in the place of others, as those with no packet identifier or an old one would be.
+   * @param {string} id
+   * @param {Packet[]} messages
+   */
+  async park(id, messages) {
+    // The store for Redis clears only what this process has numbered.
+    if (this.#redis || (await this.#dropsWholeQueues())) return;
+    const nextId = parkingIds();
+    await changeEach(
+      messages.filter((message) => !isParked(message)),
+      (message) => this.#store.outgoingUpdate({ id }, { ...message, messageId: nextId() }),
+    );
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp
+   * @param {Packet[]} messages
+   */
+  async unqueue(id, stamp, messages) {
+    if (this.#redis) return this.#redis.unqueue(id, stamp, messages);
+    await changeEach(messages, clearer(this.#store, id, (await this.#dropsWholeQueues()) ? validIds() : parkingIds()));
+  }
+
+  /**
+   * Stamps a session from before the adapter, unless it has changed.
+   * @param {string} id
+   * @param {string} filter one of its own
+   * @param {string} stamp
+   */
+  stampOlder(id, filter, stamp) {
+    return this.#redis ? this.#redis.stampOlder(id, filter, stamp) : addTopic(this.#store, id, STAMP + stamp);
   }
 
   /** Deletes the queue that is left if a broker stops just after it has removed the subscriptions and the stamp. @param {string} id */
@@ -165,10 +231,11 @@ export class SessionWrites {
     else if (await this.#dropsWholeQueues()) await removeTopics(this.#store, id, [STAMP]);
   }
 
-  async #dropsWholeQueues() {
-    return (this.#dropsQueues ??= await (this.#trial ??= dropsWholeQueues(this.#store).finally(
-      () => (this.#trial = undefined),
-    )));
+  #dropsWholeQueues() {
+    return (this.#trial ??= dropsWholeQueues(this.#store).catch((error) => {
+      this.#trial = undefined;
+      throw error;
+    }));
   }
 
   /**

@@ -12,6 +12,9 @@ export const STAMP = `${RESERVED_ID}/stamp/`;
 /** A session that has gone to another user has a new stamp, and its first one under this. */
 export const FIRST_STAMP = `${RESERVED_ID}/first-stamp/`;
 
+/** A session has this while its queue may have messages from before its device was at another broker. */
+export const BACKLOG = `${RESERVED_ID}/backlog`;
+
 const FIRST_LOOK_MS = 1000;
 
 /** With the stamp. @type {(store: Persistence, id: string) => Promise<string[]>} */

@@ -5,18 +5,22 @@ export interface Options {
   socket: string;
   /** How long a CONNECT waits for the agent, before it is refused as "server unavailable". 15,000 by default. */
   timeoutMs?: number;
-  /** Hears when the agent cannot be reached, and when it can again. `console.warn` by default. */
+  /** Hears when the agent cannot be reached, when it can again, and of messages that are set aside. `console.warn` by default. */
   warn?: (message: string) => void;
   /**
-   * Gives the client ID of each session in the store. A store with sessions from before the adapter is safe without it, but
-   * clean starts on other brokers then wait for a disk. It has no default, since Aedes's stores have no call for it. One start
-   * with it is enough. See journal/bugs/aedes-lists-no-older-sessions.md.
+   * Gives the client ID of each session in the store. The adapter lists Redis, MongoDB and the store in memory by itself. Until a
+   * store is listed, other brokers refuse the IDs that have no known owner. See journal/bugs/aedes-lists-no-older-sessions.md.
    */
   storedClients?: () => Iterable<string> | AsyncIterable<string> | Promise<Iterable<string>>;
+  /** The `--broker` names that have used this store, and will never use it again. Only a Redis may serve several brokers. */
+  formerBrokers?: string[];
 }
 
 export interface Adapter {
-  /** Resolves once clean starts on other brokers end all the sessions in this broker's store. It waits out an outage. */
+  /**
+   * Resolves once Twinlog knows of the sessions in this broker's store. It waits out an outage. It rejects if the store is another
+   * broker's and cannot be shared, and every client is then refused.
+   */
   ready: Promise<void>;
 }
 

@@ -14,7 +14,7 @@ import { unless } from "./unless.js";
  * @property {string} topic
  * @property {string} clientId
  * @property {string} brokerId
- * @property {{ user: string, login: string }} [twinlog] its author, unless its broker had no adapter or one of release 0.6
+ * @property {{ user: string, login: string }} [twinlog] its author, if its broker noted that
  */
 
 /** No client can subscribe to this. */

@@ -160,6 +160,16 @@
       <destName>twinlog-node-${project.version}.jar</destName>
     </file>
     <file>
+      <source>${project.basedir}/../standby/pom.xml</source>
+      <outputDirectory>maven/io/twinlog/twinlog-standby/${project.version}</outputDirectory>
+      <destName>twinlog-standby-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../standby/target/twinlog-standby-${project.version}.jar</source>
+      <outputDirectory>maven/io/twinlog/twinlog-standby/${project.version}</outputDirectory>
+      <destName>twinlog-standby-${project.version}.jar</destName>
+    </file>
+    <file>
       <source>${project.basedir}/../server/pom.xml</source>
       <outputDirectory>maven/io/twinlog/twinlog-server/${project.version}</outputDirectory>
       <destName>twinlog-server-${project.version}.pom</destName>

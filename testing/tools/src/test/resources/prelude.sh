@@ -7,6 +7,7 @@ twinlog() {
   case $1 in
     agent | demo | bench | faults | simulate | server | seats | recover | watch) runs=false ;;
     cluster) runs=$RUNS_CLUSTERS ;;
+    standby) [[ $2 == status ]] || runs=false ;;
     backup | restore) [[ $* != *--follow* && $* != *--until* ]] || runs=false ;;
   esac
   if $runs && [[ $* != *...* ]]; then

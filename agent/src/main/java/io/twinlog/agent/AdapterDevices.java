@@ -2,8 +2,12 @@ package io.twinlog.agent;
 
 import io.twinlog.agent.AdapterLink.Reply;
 import io.twinlog.broker.Broker;
+import io.twinlog.broker.BrokerVersions;
+import io.twinlog.broker.Cause;
 import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener;
+import io.twinlog.broker.Connector;
+import io.twinlog.broker.Handshake;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.Resumption;
 import io.twinlog.server.json.Json;
@@ -33,14 +37,15 @@ final class AdapterDevices {
     private final List<Device> devices = new ArrayList<>();
 
     /** Those that were checked, until they have their IDs or are withdrawn. */
-    private final Map<String, Device> admissions = new HashMap<>();
+    private final Map<String, Device.Admission> admissions = new HashMap<>();
 
     /** What waits for the key of the tickets. Devices must reach the broker in the order in which they came. */
     private final Queue<Waiting> keyless = new ArrayDeque<>();
 
-    private record Waiting(Consumer<Tickets> begin, Reply reply) {}
+    private record Waiting(Consumer<Tickets> begin, Consumer<Throwable> refuse) {}
 
     private long lastAdmission;
+    private int version = BrokerVersions.UNNAMED;
 
     AdapterDevices(AdapterLink link, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
         this.link = link;
@@ -49,9 +54,14 @@ final class AdapterDevices {
         this.everyones = everyones;
     }
 
+    void setVersion(int ofAdapter) {
+        version = ofAdapter;
+    }
+
     void admit(Request request, Duration waited, Reply reply) {
         long cameAt = System.nanoTime() - waited.toNanos();
-        withDevice(
+        withNewDevice(
+                request,
                 false,
                 reply,
                 device -> device.answerWith(
@@ -59,32 +69,32 @@ final class AdapterDevices {
     }
 
     void resume(String ticket, boolean sharesTopics, Reply reply) {
-        withDevice(sharesTopics, reply, device -> device.resume(ticket, reply));
+        withDevice(sharesTopics, reply::refuse, device -> device.resume(ticket, reply));
     }
 
     void check(Request request, Reply reply) {
-        withDevice(true, reply, device -> device.check(request, reply));
+        withNewDevice(request, true, reply, device -> device.check(request, reply));
     }
 
     void take(String admission, Duration waited, Reply reply) {
         // After a pause, its withdrawal may be among the lines that are being read.
         link.onThread(() -> {
-            Device device = admissions.get(admission);
-            if (device == null || device.hasAskedForId) {
+            Device.Admission checked = admissions.get(admission);
+            if (checked == null || checked.vetted.isDone()) {
                 reply.fail(new CancellationException("this socket has no such admission that waits for its ID"));
             } else {
-                device.take(admission, waited, reply);
+                checked.take(waited, reply);
             }
         });
     }
 
     /** Returns false if it is too late for that. The connection must then be released. */
-    boolean withdraw(String admission) {
-        Device device = admissions.remove(admission);
-        if (device != null) {
-            device.release(() -> {});
+    boolean withdraw(String admission, Cause why) {
+        Device.Admission checked = admissions.remove(admission);
+        if (checked != null) {
+            checked.withdraw(why);
         }
-        return device != null;
+        return checked != null;
     }
 
     /** Empty unless this socket has been given the connection, and has not released it. */
@@ -92,17 +102,35 @@ final class AdapterDevices {
         return holderOf(connection).map(device -> device.connection);
     }
 
-    void release(String connection, Reply reply) {
+    /** The adapter has obeyed the verdict on the session of a connection that it {@linkplain #held holds}. */
+    CompletableFuture<?> record(Connection held, List<String> sharing) {
+        return holderOf(held.id())
+                .map(device -> device.admission)
+                .<CompletableFuture<?>>map(admission -> admission.onSettled(sharing))
+                .orElseGet(() -> recordFor(held, sharing));
+    }
+
+    private static CompletableFuture<?> recordFor(Connection held, List<String> sharing) {
+        return held.session().record(sharing);
+    }
+
+    void release(String connection, Cause why, Reply reply) {
         reply.exempt();
         holderOf(connection)
                 .ifPresentOrElse(
-                        device -> device.release(() -> reply.send(json -> json.writeBooleanField("released", true))),
+                        device -> {
+                            device.noteEnd(why);
+                            device.release(() -> reply.send(json -> json.writeBooleanField("released", true)));
+                        },
                         () -> reply.send(json -> json.writeBooleanField("released", false)));
     }
 
     void releaseAll() {
         admissions.clear();
-        List.copyOf(devices).forEach(device -> device.release(() -> {}));
+        List.copyOf(devices).forEach(device -> {
+            device.noteEnd(Cause.BROKER_STOPPED);
+            device.release(() -> {});
+        });
     }
 
     private Optional<Device> holderOf(String connection) {
@@ -111,8 +139,23 @@ final class AdapterDevices {
                 : Optional.empty();
     }
 
+    /** An adapter that is too old keeps the devices that it has, so that their users' changes still reach them. */
+    private void withNewDevice(Request request, boolean sharesTopics, Reply reply, Consumer<Device> action) {
+        Consumer<Throwable> refuse = error -> {
+            broker.endings().noteRefusal(request, null, error);
+            reply.refuse(error);
+        };
+        withDevice(
+                sharesTopics,
+                refuse,
+                device -> broker.versions()
+                        .refusalOf("the adapter", version)
+                        .ifPresentOrElse(
+                                refusal -> device.release(() -> refuse.accept(refusal)), () -> action.accept(device)));
+    }
+
     /** The key comes first, so that nobody is displaced by a connection that then cannot have a ticket. */
-    private void withDevice(boolean sharesTopics, Reply reply, Consumer<Device> action) {
+    private void withDevice(boolean sharesTopics, Consumer<Throwable> refuse, Consumer<Device> action) {
         CompletableFuture<Tickets> tickets = ticketKey.tickets();
         Consumer<Tickets> begin = known -> {
             if (link.isOpen()) {
@@ -122,11 +165,11 @@ final class AdapterDevices {
         if (tickets.state() == CompletableFuture.State.SUCCESS && keyless.isEmpty()) {
             begin.accept(tickets.resultNow());
         } else {
-            keyless.add(new Waiting(begin, reply));
+            keyless.add(new Waiting(begin, refuse));
             link.when(
                     tickets,
                     known -> keyless.remove().begin.accept(known),
-                    error -> keyless.remove().reply.refuse(error));
+                    error -> keyless.remove().refuse.accept(error));
         }
     }
 
@@ -142,11 +185,13 @@ final class AdapterDevices {
         /** The call that is to give it its connection. */
         private @Nullable CompletableFuture<Connection> opening;
 
+        /** From its {@code check} until its session is recorded. */
+        private @Nullable Admission admission;
+
         private @Nullable Connection connection;
         private int indexInDevices = devices.size();
         private CompletableFuture<?> gone = DONE;
         private String connectionId = "";
-        private boolean hasAskedForId;
         private boolean hasUntoldChange;
         private boolean isClosed;
 
@@ -159,30 +204,95 @@ final class AdapterDevices {
         void check(Request request, Reply reply) {
             Connection checking = broker.connectKnownUser(request, this);
             connection = checking;
-            link.when(
-                    checking.checked(),
-                    _ -> {
-                        String admission = Long.toString(++lastAdmission);
-                        admissions.put(admission, this);
-                        reply.sendWhenRead(Answers.checked(admission, checking, topicsOf(checking)), () -> {});
-                    },
-                    error -> refuse(reply, error));
+            admission = new Admission(reply, request.keepsSession());
+            new Handshake(checking, admission, link::onThread).start();
         }
 
-        void take(String admission, Duration waited, Reply reply) {
-            Connection checked = Objects.requireNonNull(connection);
-            hasAskedForId = true;
-            checked.backdate(waited);
-            link.when(
-                    checked.takeId(),
-                    _ -> {
-                        admissions.remove(admission);
-                        accept(checked, reply);
-                    },
-                    error -> {
-                        admissions.remove(admission);
-                        refuse(reply, error);
-                    });
+        /**
+         * Stands for the adapter in the handshake. An answer asks the adapter for a step, and its next request says that it has done
+         * that: {@code take} follows its own checks, and {@code record} the settling of the session.
+         */
+        private final class Admission implements Connector {
+            private final String name = Long.toString(++lastAdmission);
+            private final CompletableFuture<Boolean> vetted = new CompletableFuture<>();
+            private final CompletableFuture<List<String>> settled = new CompletableFuture<>();
+            private final CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+
+            /** What its {@code check} or {@code take} is still owed. */
+            private @Nullable Reply owed;
+
+            private final boolean keepsSession;
+            private boolean hasId;
+
+            Admission(Reply toCheck, boolean keepsSession) {
+                this.keepsSession = keepsSession;
+                owed = toCheck;
+            }
+
+            private Reply takeOwed() {
+                Reply reply = Objects.requireNonNull(owed);
+                owed = null;
+                return reply;
+            }
+
+            @Override
+            public CompletableFuture<?> vet(Connection checked) {
+                admissions.put(name, this);
+                takeOwed().sendWhenRead(Answers.checked(name, checked, topicsOf(checked)), () -> {});
+                return vetted;
+            }
+
+            void take(Duration waited, Reply reply) {
+                owed = reply;
+                Objects.requireNonNull(connection).backdate(waited);
+                vetted.complete(true);
+            }
+
+            void withdraw(Cause why) {
+                noteEnd(why);
+                release(() -> {});
+            }
+
+            @Override
+            public CompletableFuture<?> settleSession(Connection taken) {
+                admissions.remove(name);
+                hasId = true;
+                if (!keepsSession && !taken.session().hasHolders()) {
+                    // The adapter need not send a record.
+                    taken.noteAccepted();
+                }
+                handOver(taken, takeOwed());
+                return settled;
+            }
+
+            CompletableFuture<?> onSettled(List<String> sharing) {
+                settled.complete(sharing);
+                return recorded;
+            }
+
+            @Override
+            public CompletableFuture<?> recordSession(Connection taken) {
+                return recordFor(taken, settled.resultNow());
+            }
+
+            @Override
+            public void accept() {
+                admission = null;
+                recorded.complete(true);
+            }
+
+            /** Once the adapter has the connection, it is the one to release that. */
+            @Override
+            public void refuse(Throwable cause) {
+                recorded.completeExceptionally(cause);
+                if (!hasId) {
+                    admissions.remove(name);
+                    release(() -> {});
+                }
+                if (owed != null) {
+                    takeOwed().refuse(cause);
+                }
+            }
         }
 
         void resume(String ticket, Reply reply) {
@@ -210,10 +320,10 @@ final class AdapterDevices {
 
         void answerWith(CompletableFuture<Connection> call, Reply reply) {
             opening = call;
-            link.when(call, opened -> accept(opened, reply), error -> refuse(reply, error));
+            link.when(call, opened -> handOver(opened, reply), error -> refuse(reply, error));
         }
 
-        private void accept(Connection accepted, Reply reply) {
+        private void handOver(Connection accepted, Reply reply) {
             if (indexInDevices == RELEASED) {
                 reply.refuse(withdrawal());
                 return;
@@ -224,11 +334,12 @@ final class AdapterDevices {
                 connectionId = accepted.id();
                 var _ = everyones.take(connectionId, this);
             }
+            boolean awaitsRecord = admission != null;
             reply.sendWhenRead(
                     json -> {
                         Answers.admitted(broker.name(), accepted, standingOf(accepted))
                                 .writeTo(json);
-                        if (hasAskedForId) {
+                        if (awaitsRecord) {
                             json.writeBooleanField(
                                     "hasSessions", accepted.session().hasHolders());
                         }
@@ -262,6 +373,12 @@ final class AdapterDevices {
             return connection != null && AdapterDevices.this.equals(socket);
         }
 
+        void noteEnd(Cause why) {
+            if (connection != null) {
+                connection.noteEnd(why);
+            }
+        }
+
         /** @param onGone runs once Twinlog has forgotten the connection */
         void release(Runnable onGone) {
             if (indexInDevices != RELEASED) {
@@ -287,6 +404,9 @@ final class AdapterDevices {
         @Override
         public CompletableFuture<?> giveUp() {
             CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
+            if (connection != null) {
+                connection.noteResumedElsewhere();
+            }
             release(() -> givenUp.complete(true));
             return givenUp;
         }

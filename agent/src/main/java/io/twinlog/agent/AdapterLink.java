@@ -111,13 +111,17 @@ final class AdapterLink {
     }
 
     <T> void when(CompletableFuture<T> outcome, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        var _ = outcome.whenComplete((value, error) -> onThread(() -> {
-            if (error == null) {
-                onSuccess.accept(value);
-            } else {
-                onFailure.accept(TwinlogException.unwrap(error));
-            }
-        }));
+        // Unlike whenComplete, this takes no stack trace of each failure.
+        var _ = outcome.handle((value, error) -> {
+            onThread(() -> {
+                if (error == null) {
+                    onSuccess.accept(value);
+                } else {
+                    onFailure.accept(TwinlogException.unwrap(error));
+                }
+            });
+            return true;
+        });
     }
 
     /** A task that fails has left something unsaid, so the socket is closed, and the adapter asks anew. */

@@ -13,7 +13,6 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.twinlog.agent.AdapterLink.Reply;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Connection;
-import io.twinlog.broker.SessionClaim;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
@@ -50,9 +49,7 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         this.link = new AdapterLink(channel, broker);
         this.clock = new ReadClock(channel);
         this.devices = new AdapterDevices(link, broker, ticketKey, everyones);
-        this.sessions = new StoredSessions(
-                broker.sessionAudit(),
-                (clientId, isPlain) -> link.onThread(() -> link.out.write(Answers.audit(clientId, isPlain))));
+        this.sessions = new StoredSessions(broker.sessionAudit(), event -> link.onThread(() -> link.out.write(event)));
     }
 
     static void serve(Channel channel, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
@@ -84,8 +81,8 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
         switch (call) {
             case Messages.Check(var request) -> devices.check(request, reply);
             case Messages.Take(String admission, var waited) -> devices.take(admission, waited, reply);
-            case Messages.Withdraw(String admission) -> {
-                boolean isWithdrawn = devices.withdraw(admission);
+            case Messages.Withdraw(String admission, var why) -> {
+                boolean isWithdrawn = devices.withdraw(admission, why);
                 reply.send(json -> json.writeBooleanField("withdrawn", isWithdrawn));
             }
             case Messages.Open(String client, String user) ->
@@ -100,10 +97,21 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                         held -> CompletableFuture.completedFuture(
                                 Answers.judged(held.session().judge(stamp, isBare, others))));
             case Messages.RecordSession(String connection, var others) ->
-                ask(connection, reply, held -> recorded(held.session().record(others, SessionClaim.StampPlace.INSIDE)));
+                ask(
+                        connection,
+                        reply,
+                        held -> recorded(devices.record(held, others)).thenApply(fields -> json -> {
+                            fields.writeTo(json);
+                            json.writeStringField("receipts", held.receipts().text());
+                        }));
             case Messages.Admit(var request) -> devices.admit(request, clock.longestWait(), reply);
             case Messages.Resume(String ticket, boolean sharesTopics) -> devices.resume(ticket, sharesTopics, reply);
-            case Messages.Release(String connection) -> devices.release(connection, reply);
+            case Messages.Release(String connection, String receipts, var why) -> {
+                if (receipts != null) {
+                    devices.held(connection).ifPresent(held -> held.receipts().replaceWith(receipts));
+                }
+                devices.release(connection, why, reply);
+            }
             case Messages.Discarded(String connection, var others) -> {
                 List<String> all =
                         Stream.concat(Stream.of(broker.name()), others.stream()).toList();
@@ -114,16 +122,11 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                         broker.rightsLeftTo(user, login, client),
                         rights -> reply.sendWhenRead(Answers.topics(rights), () -> {}),
                         reply::fail);
-            case Messages.Hello() -> greet(reply);
-            case Messages.Stored page ->
-                link.when(
-                        sessions.list(page),
-                        isComplete -> reply.send(json -> json.writeBooleanField("complete", isComplete)),
-                        reply::fail);
-            case Messages.Audited answer -> {
-                sessions.onAnswer(answer);
-                reply.send(json -> {});
+            case Messages.Hello(int version) -> {
+                devices.setVersion(version);
+                greet(reply);
             }
+            case Messages.OnSessions request -> link.when(sessions.serve(request), reply::send, reply::fail);
         }
     }
 

@@ -23,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -35,12 +37,21 @@ public final class Agent implements AutoCloseable {
     private final Broker broker;
     private final OpenConnections connections;
     private final TicketKey ticketKey;
+    private final String tables;
+    private final List<RabbitMqRules> rabbitMqs = new CopyOnWriteArrayList<>();
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
     public Agent(Broker.Builder settings, String tables) {
         this.broker = settings.tables(tables).loginsOn(loop.next()).open();
+        this.tables = tables;
         this.connections = new OpenConnections();
         this.ticketKey = new TicketKey(broker, tables);
+        TicketRenewal renewal = new TicketRenewal(connections);
+        Runnable step = () -> {
+            broker.db().lastKnownEpoch().ifPresent(renewal::onEpoch);
+            renewal.step();
+        };
+        var _ = loop.scheduleWithFixedDelay(step, 1, 1, TimeUnit.SECONDS);
     }
 
     public Broker broker() {
@@ -60,9 +71,16 @@ public final class Agent implements AutoCloseable {
         Files.setPosixFilePermissions(socket, PosixFilePermissions.fromString("rw-------"));
     }
 
-    public void serveRabbitMq(InetSocketAddress address, RabbitMqRules rules) throws IOException {
+    public void serveRabbitMq(InetSocketAddress address, RabbitMq settings) throws IOException {
+        RabbitMqRules rules = new RabbitMqRules(broker, tables, settings);
         boolean isLocal = address.getAddress().isLoopbackAddress();
         listen(EpollServerSocketChannel.class, address, channel -> RabbitMqHandler.serve(channel, rules, isLocal));
+        rabbitMqs.add(rules);
+        rules.start();
+    }
+
+    public void serveMetrics(InetSocketAddress address) throws IOException {
+        listen(EpollServerSocketChannel.class, address, channel -> AgentMetrics.serve(channel, broker, connections));
     }
 
     /** An agent that was killed leaves its socket behind. */
@@ -103,6 +121,7 @@ public final class Agent implements AutoCloseable {
     @Override
     public void close() {
         connections.keepAll();
+        rabbitMqs.forEach(RabbitMqRules::close);
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
         broker.abandon();
     }

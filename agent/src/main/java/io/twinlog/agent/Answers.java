@@ -38,6 +38,7 @@ final class Answers {
 
     static Json.Output judged(SessionClaim.Verdict verdict) {
         return out -> {
+            out.writeStringField("fate", Json.label(verdict.fate()));
             out.writeBooleanField("stale", verdict.isStale());
             out.writeStringField("stamp", verdict.newStamp());
         };
@@ -67,6 +68,7 @@ final class Answers {
                 out.writeStringField("broker", displaced);
                 out.writeEndObject();
             }
+            out.writeBooleanField("outdatedSession", connection.hasOutdatedSession());
             out.writeBooleanField("staleSession", connection.hasStaleSession());
             writeList("staleOn", connection.staleOn(), out);
             out.writeStringField("broker", broker);
@@ -99,6 +101,13 @@ final class Answers {
             if (isPlain) {
                 out.writeBooleanField("plain", true);
             }
+        };
+    }
+
+    static Json.Output aboutSession(String event, String clientId) {
+        return out -> {
+            out.writeStringField("event", event);
+            out.writeStringField("client", clientId);
         };
     }
 

@@ -8,6 +8,7 @@ import io.twinlog.broker.Logins;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,11 @@ final class FollowedUsers {
     /** RabbitMQ does not say when a user has left. */
     private static final int MOST_USERS = 250_000;
 
-    /** @param shorter one for each of its name's {@linkplain RoutingKeys#beginningsOf beginnings} */
-    record User(Login login, List<Login> shorter) {
+    /**
+     * @param shorter one for each of its name's {@linkplain RoutingKeys#beginningsOf beginnings}
+     * @param usesItsName whether it has a dot, and has been allowed a topic with that name
+     */
+    record User(String name, Login login, List<Login> shorter, AtomicBoolean usesItsName) {
         boolean isWithinAnother() {
             return shorter.stream().anyMatch(other -> other.roles().isPresent());
         }
@@ -30,9 +34,11 @@ final class FollowedUsers {
 
     private final Logins logins;
     private final Consumer<Login> onChanged;
+    private final Consumer<User> onShorterName;
     private final Cache<String, User> followed;
 
-    FollowedUsers(Logins logins, Consumer<Login> onChanged) {
+    FollowedUsers(Logins logins, Consumer<Login> onChanged, Consumer<User> onShorterName) {
+        this.onShorterName = onShorterName;
         this.logins = logins;
         this.onChanged = onChanged;
         this.followed = Caffeine.newBuilder()
@@ -53,7 +59,17 @@ final class FollowedUsers {
     }
 
     private User follow(String name) {
-        Login.Listener listener = new Login.Listener() {
+        return new User(
+                name,
+                logins.observe(name, telling(name, user -> onChanged.accept(user.login))),
+                RoutingKeys.beginningsOf(name).stream()
+                        .map(shorter -> logins.observe(shorter, telling(name, onShorterName)))
+                        .toList(),
+                new AtomicBoolean());
+    }
+
+    private Login.Listener telling(String name, Consumer<User> listener) {
+        return new Login.Listener() {
             @Override
             public void onRevoked() {}
 
@@ -61,14 +77,9 @@ final class FollowedUsers {
             public void onChanged() {
                 User user = followed.policy().getIfPresentQuietly(name);
                 if (user != null) {
-                    onChanged.accept(user.login);
+                    listener.accept(user);
                 }
             }
         };
-        return new User(
-                logins.observe(name, listener),
-                RoutingKeys.beginningsOf(name).stream()
-                        .map(shorter -> logins.observe(shorter, () -> {}))
-                        .toList());
     }
 }

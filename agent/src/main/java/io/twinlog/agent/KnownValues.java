@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ final class KnownValues {
     private final Function<Row, Stream<String>> valuesIn;
     private CompletableFuture<Set<String>> reading = CompletableFuture.completedFuture(Set.of());
     private CompletableFuture<?> upkeep = CompletableFuture.completedFuture(true);
+    private final AtomicLong growths = new AtomicLong();
     private volatile @Nullable Set<String> known;
     private volatile @Nullable Watch watch;
     private volatile boolean hasMissedChanges;
@@ -51,6 +53,11 @@ final class KnownValues {
         }
         Set<String> last = known;
         return last == null ? reading : CompletableFuture.completedFuture(last);
+    }
+
+    /** It rises after {@link #all} has got a new value. */
+    long growths() {
+        return growths.get();
     }
 
     private void keepUp() {
@@ -75,7 +82,11 @@ final class KnownValues {
             Watch next = db.get().watch(table, List.of(), null, event -> onEvent(event, found));
             spare = next;
             restNanos = REST_NANOS_PER_ROW * scanInto(found);
+            Set<String> former = known;
             known = found;
+            if (former != null && !former.containsAll(found)) {
+                growths.incrementAndGet();
+            }
             spare = watch;
             watch = next;
             return found;
@@ -104,7 +115,11 @@ final class KnownValues {
 
     private void onEvent(WatchEvent event, Set<String> found) {
         if (event instanceof WatchEvent.Changes changes) {
+            int size = found.size();
             changes.changes().forEach(change -> note(change.newRow(), found));
+            if (found.size() > size) {
+                growths.incrementAndGet();
+            }
         } else if (!(event instanceof WatchEvent.Reset)) {
             hasMissedChanges = true;
         }

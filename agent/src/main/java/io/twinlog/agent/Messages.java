@@ -3,6 +3,8 @@ package io.twinlog.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.broker.BrokerVersions;
+import io.twinlog.broker.Cause;
 import io.twinlog.broker.Request;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
@@ -11,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an adapter's requests. */
 final class Messages {
@@ -31,6 +34,9 @@ final class Messages {
             "cleanStart",
             "keepSession");
 
+    private static final List<Cause> ADAPTERS_CAUSES = List.of(
+            Cause.LEFT, Cause.KEEP_ALIVE, Cause.FORBIDDEN_TOPIC, Cause.DISPLACED, Cause.ID_IN_USE, Cause.BY_BROKER);
+
     sealed interface Call {}
 
     record Admit(Request request) implements Call {}
@@ -39,15 +45,17 @@ final class Messages {
 
     record Take(String admission, Duration waited) implements Call {}
 
-    record Withdraw(String admission) implements Call {}
+    record Withdraw(String admission, Cause why) implements Call {}
 
-    record Judge(String connection, String stamp, boolean isBare, List<String> otherBrokers) implements Call {}
+    /** @param stamp null for no session, and empty for one that has none */
+    record Judge(String connection, @Nullable String stamp, boolean isBare, List<String> otherBrokers)
+            implements Call {}
 
     record Open(String client, String user) implements Call {}
 
     record RecordSession(String connection, List<String> otherBrokers) implements Call {}
 
-    record Release(String connection) implements Call {}
+    record Release(String connection, @Nullable String receipts, Cause why) implements Call {}
 
     record Discarded(String connection, List<String> otherBrokers) implements Call {}
 
@@ -55,12 +63,26 @@ final class Messages {
 
     record Will(String client, String user, String login) implements Call {}
 
-    record Hello() implements Call {}
+    record Hello(int version) implements Call {}
 
-    record Stored(List<String> clients, Map<String, String> stamps, boolean isComplete, boolean auditsAll)
-            implements Call {}
+    /** It concerns stored sessions, and no connection. */
+    sealed interface OnSessions extends Call {}
 
-    record Audited(String client, boolean isStored, String stamp) implements Call {}
+    record Stored(
+            List<String> clients,
+            Map<String, String> stamps,
+            boolean isComplete,
+            boolean wantsMoves,
+            boolean finds,
+            List<String> otherBrokers)
+            implements OnSessions {}
+
+    record Stamp(List<String> clients, List<String> otherBrokers) implements OnSessions {}
+
+    record AskFate(String client, String stamp, List<String> otherBrokers) implements OnSessions {}
+
+    /** @param isFound whether it answers the event {@code find}, and not {@code audit} */
+    record Audited(String client, boolean isStored, String stamp, boolean isFound) implements OnSessions {}
 
     private Messages() {}
 
@@ -84,15 +106,17 @@ final class Messages {
                                 .text(),
                         waited(line.field("waitedMs")));
             case "withdraw" ->
-                new Withdraw(line.allowOnly(List.of("id", "op", "admission"))
-                        .field("admission")
-                        .text());
+                new Withdraw(
+                        line.allowOnly(List.of("id", "op", "admission", "why"))
+                                .field("admission")
+                                .text(),
+                        why(line, Cause.GAVE_UP));
             case "judge" ->
                 new Judge(
-                        line.allowOnly(List.of("id", "op", "connection", "stamp", "bare", "brokers"))
+                        line.allowOnly(List.of("id", "op", "connection", "stamp", "unstamped", "bare", "brokers"))
                                 .field("connection")
                                 .text(),
-                        line.optional("stamp", Input::text, ""),
+                        stampOfSession(line),
                         line.optional("bare", Input::bool, false),
                         brokers(line));
             case "open" ->
@@ -108,9 +132,14 @@ final class Messages {
                                 .text(),
                         brokers(line));
             case "release" ->
-                new Release(line.allowOnly(List.of("id", "op", "connection"))
-                        .field("connection")
-                        .text());
+                new Release(
+                        line.allowOnly(List.of("id", "op", "connection", "receipts", "why"))
+                                .field("connection")
+                                .text(),
+                        line.optional("receipts") == null
+                                ? null
+                                : line.field("receipts").text(),
+                        why(line, Cause.CLOSED));
             case "resume" ->
                 new Resume(
                         line.allowOnly(List.of("id", "op", "ticket", "sharedTopics"))
@@ -131,22 +160,48 @@ final class Messages {
                         line.field("user").text(),
                         line.field("login").text());
             case "hello" -> {
-                line.allowOnly(List.of("id", "op"));
-                yield new Hello();
+                line.allowOnly(List.of("id", "op", "version"));
+                yield new Hello(line.optional(
+                        "version", given -> (int) given.integer(1, Integer.MAX_VALUE), BrokerVersions.UNNAMED));
             }
-            case "stored" -> stored(line.allowOnly(List.of("id", "op", "clients", "stamps", "complete", "auditAll")));
-            case "audited" ->
+            case "stored" ->
+                stored(line.allowOnly(
+                        List.of("id", "op", "clients", "stamps", "complete", "auditAll", "moves", "finds", "brokers")));
+            case "stamp" ->
+                new Stamp(
+                        line.allowOnly(List.of("id", "op", "clients", "brokers"))
+                                .field("clients")
+                                .list(Input::text),
+                        brokers(line));
+            case "fate" ->
+                new AskFate(
+                        line.allowOnly(List.of("id", "op", "client", "stamp", "brokers"))
+                                .field("client")
+                                .text(),
+                        line.optional("stamp", Input::text, ""),
+                        brokers(line));
+            case "audited", "found" ->
                 new Audited(
                         line.allowOnly(List.of("id", "op", "client", "stored", "stamp"))
                                 .field("client")
                                 .text(),
                         line.field("stored").bool(),
-                        line.optional("stamp", Input::text, ""));
+                        line.optional("stamp", Input::text, ""),
+                        op.text().equals("found"));
             default ->
                 throw op.bad(
-                        "expected check, take, withdraw, open, judge, record, admit, release, resume, discarded, will, hello, stored or audited, found "
+                        "expected check, take, withdraw, open, judge, record, admit, release, resume, discarded, will, hello, stamp, stored, fate, audited or found, found "
                                 + Failure.quote(op.text()));
         };
+    }
+
+    private static Cause why(Input line, Cause otherwise) {
+        return line.optional("why", given -> given.choice(ADAPTERS_CAUSES), otherwise);
+    }
+
+    private static @Nullable String stampOfSession(Input line) {
+        String stamp = line.optional("stamp", Input::text, "");
+        return stamp.isEmpty() && !line.optional("unstamped", Input::bool, false) ? null : stamp;
     }
 
     private static Stored stored(Input line) {
@@ -160,7 +215,12 @@ final class Messages {
             byClient.put(clients.get(i), stamps.get(i));
         }
         return new Stored(
-                clients, byClient, line.field("complete").bool(), line.optional("auditAll", Input::bool, false));
+                clients,
+                byClient,
+                line.field("complete").bool(),
+                line.optional("moves", Input::bool, false),
+                line.optional("finds", Input::bool, false),
+                brokers(line));
     }
 
     private static List<String> brokers(Input line) {

@@ -1,7 +1,9 @@
 package io.twinlog.agent;
 
 import io.twinlog.broker.Connection;
+import io.twinlog.broker.ConnectionListener;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenConnections {
     /** One user of an ID. */
-    interface Holder {
+    interface Holder extends ConnectionListener {
         /** Asks it to release the connection. Completes once Twinlog has forgotten it. */
         CompletableFuture<?> giveUp();
     }
@@ -29,6 +31,14 @@ final class OpenConnections {
     @Nullable
     Holder holderOf(String id) {
         return holders.get(id);
+    }
+
+    int size() {
+        return holders.size();
+    }
+
+    List<String> ids() {
+        return List.copyOf(holders.keySet());
     }
 
     void forget(String id, Holder holder) {

@@ -1,29 +1,32 @@
 package io.twinlog.agent;
 
+import io.twinlog.agent.RabbitMqManagement.Connected;
+import io.twinlog.agent.RabbitMqSharing.Reach;
 import io.twinlog.broker.Broker;
+import io.twinlog.broker.BrokerVersions;
+import io.twinlog.broker.Cause;
+import io.twinlog.broker.Denied;
 import io.twinlog.broker.LastUsers;
 import io.twinlog.broker.Login;
-import io.twinlog.broker.Logins;
-import io.twinlog.broker.Policies.TopicList;
-import io.twinlog.broker.Users;
+import io.twinlog.broker.Request;
 import io.twinlog.broker.policy.Rights;
-import io.twinlog.broker.policy.TopicFilter;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.Failure;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers RabbitMQ's four questions. Only a login waits for Twinlog: the rights of users that were asked about are kept current. */
-public final class RabbitMqRules {
+final class RabbitMqRules implements AutoCloseable {
     private static final String ALLOW = "allow";
     private static final String DENY = "deny";
 
-    private static final String SUBSCRIPTIONS = "mqtt-subscription-";
-    private static final String WILLS = "mqtt-will-";
     private static final String EXCHANGE_OF_DELAYED_WILLS = "amq.default";
     private static final CompletableFuture<Boolean> YES = CompletableFuture.completedFuture(true);
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
@@ -33,149 +36,178 @@ public final class RabbitMqRules {
             List.of("administrator", "monitoring", "policymaker", "management", "impersonator");
 
     private final Broker broker;
-    private final Logins logins;
-    private final FollowedUsers followed;
+    private final RabbitMqManagement management;
+    private final RabbitMqTopics topics;
     private final LastUsers lastUsers;
-    private final KnownValues tenants;
-    private final KnownValues dollarRules;
+    private final RabbitMqSessions sessions;
+    private final RabbitMqSharing sharing;
+    private final RabbitMqSweeper sweeper;
+    private final RabbitMqConnections connections;
+    private final RabbitMqIds ids;
     private final Set<String> vhosts;
     private final String exchange;
 
-    /**
-     * @param vhosts those that every user may use. Each may also use the one that has its tenant's name
-     * @param exchange the one whose routing keys are topics
-     */
-    public RabbitMqRules(Broker broker, Set<String> vhosts, String exchange) {
+    RabbitMqRules(Broker broker, String tables, RabbitMq settings) {
         this.broker = broker;
-        this.logins = broker.logins();
+        this.vhosts = settings.vhosts();
+        this.exchange = settings.exchange();
+        this.management = new RabbitMqManagement(settings.api());
+        this.topics = new RabbitMqTopics(broker, vhosts);
         this.lastUsers = new LastUsers(broker);
-        this.tenants =
-                new KnownValues(broker::db, broker.tableOfUsers(), user -> Stream.ofNullable(Users.tenantIn(user)));
-        this.dollarRules = new KnownValues(
-                broker::db,
-                broker.tableOfPolicies(),
-                policy -> Stream.of(TopicList.PUBLISH, TopicList.SUBSCRIBE)
-                        .flatMap(list -> list.in(policy).stream())
-                        .filter(rule -> rule.startsWith("$")));
-        this.vhosts = vhosts;
-        this.exchange = exchange;
-        this.followed = new FollowedUsers(logins, login -> {
-            var _ = prepareFor(login);
-        });
+        this.sessions = new RabbitMqSessions(management, topics, exchange);
+        this.sharing = new RabbitMqSharing(management, topics);
+        this.sweeper = new RabbitMqSweeper(sessions, lastUsers, sharing);
+        this.connections = new RabbitMqConnections(broker, management, topics, sweeper::sweepSoon);
+        this.ids = new RabbitMqIds(broker, tables, lastUsers, topics, sessions);
+    }
+
+    /** Call it once RabbitMQ's questions can be answered, since it asks about the agent's own calls. */
+    void start() {
+        connections.start();
+        sweeper.start();
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+        sweeper.close();
     }
 
     CompletableFuture<String> user(Form form) {
         String user = form.text("username");
-        if (!form.has("password") || !form.isText("username") || !form.isText("client_id")) {
+        if (!form.has("password")
+                || !form.isText("username")
+                || !form.isText("client_id")
+                || !RabbitMqManagement.canName(user)) {
             return CompletableFuture.completedFuture(DENY);
+        } else if (management.isOwnUser(user)) {
+            return CompletableFuture.completedFuture(
+                    management.isOwnPassword(form.bytes("password")) ? ALLOW + " administrator" : DENY);
         }
-        Login login = logins.open(user, form.bytes("password"), form.optional("client_id"), () -> {});
-        return login.verdict()
-                .thenCompose(verdict -> verdict != Login.Verdict.ACCEPTED
-                        ? NO
-                        : CompletableFuture.allOf(followed.get(user), prepareFor(login))
-                                .thenCompose(_ -> claimId(form, login)))
-                .thenApply(passes -> !passes
-                        ? DENY
-                        : Stream.concat(
-                                        Stream.of(ALLOW),
-                                        TAGS.stream().filter(login.rights().roles()::contains))
-                                .collect(Collectors.joining(" ")))
-                .whenComplete((_, error) -> {
-                    logins.end(login);
-                    if (error != null) {
-                        broker.noteUnavailable(error);
+        Request device =
+                new Request(Objects.toString(form.optional("client_id"), ""), user, form.bytes("password"), null);
+        AtomicReference<@Nullable Login> opened = new AtomicReference<>();
+        return connections
+                .awaitTurnOf(user)
+                .thenCompose(_ -> {
+                    broker.versions()
+                            .refusalOf("this agent", BrokerVersions.CURRENT)
+                            .ifPresent(refusal -> {
+                                throw refusal;
+                            });
+                    Login login = broker.logins().open(user, device.password(), form.optional("client_id"), () -> {});
+                    opened.set(login);
+                    return logIn(login, form);
+                })
+                .whenComplete((_, error) -> onAnswer(device, opened.get(), error))
+                .exceptionallyCompose(error -> {
+                    if (TwinlogException.unwrap(error) instanceof Denied) {
+                        return CompletableFuture.completedFuture(DENY);
                     }
+                    broker.noteUnavailable(error);
+                    return CompletableFuture.failedFuture(error);
                 });
     }
 
-    /** Reads now what later questions will need, since they may come in an outage. */
-    private CompletableFuture<?> prepareFor(Login login) {
-        Rights rights = login.rightsAs("any");
-        boolean hasFirstWildcard = Stream.of(rights.publish(), rights.subscribe())
-                .flatMap(topics -> Stream.ofNullable(topics.allow()))
-                .flatMap(List::stream)
-                .anyMatch(rule -> RoutingKeys.beginsWithAWildcard(rule.levels().getFirst()));
-        return CompletableFuture.allOf(isWithinAnother(rights.tenant()), hasFirstWildcard ? dollarRules.all() : YES);
+    /** It fails with {@link Denied} if the rules refuse. */
+    private CompletableFuture<String> logIn(Login login, Form form) {
+        String client = form.optional("client_id");
+        return login.verdict()
+                .thenCompose(verdict -> {
+                    require(verdict != Login.Verdict.BAD_ID, Denied.Reason.BAD_ID, Cause.BAD_ID);
+                    require(verdict == Login.Verdict.ACCEPTED, Denied.Reason.BAD_USER, Cause.WRONG_PASSWORD);
+                    return client == null ? NO : broker.isBanned(client, login);
+                })
+                .thenCompose(isBanned -> {
+                    require(!isBanned, Denied.Reason.BANNED, Cause.BANNED);
+                    return CompletableFuture.allOf(topics.user(form.text("username")), topics.prepareFor(login));
+                })
+                .thenCompose(_ -> claimId(form, login))
+                .thenApply(hasId -> {
+                    // It has no roles if it was revoked meanwhile.
+                    Set<String> roles = login.roles()
+                            .orElseThrow(() -> new Denied(Denied.Reason.BAD_USER, Cause.USER_CHANGED.description()));
+                    require(hasId, Denied.Reason.ID_IN_USE, Cause.ID_IN_USE);
+                    return Stream.concat(Stream.of(ALLOW), TAGS.stream().filter(roles::contains))
+                            .collect(Collectors.joining(" "));
+                });
     }
 
-    /** RabbitMQ gives an ID's session, with its subscriptions and messages, to whoever has the ID. */
+    private static void require(boolean holds, Denied.Reason otherwise, Cause cause) {
+        if (!holds) {
+            throw new Denied(otherwise, cause.description());
+        }
+    }
+
+    private void onAnswer(Request device, @Nullable Login login, @Nullable Throwable refusal) {
+        if (refusal == null) {
+            broker.endings().noteAdmission();
+        } else {
+            broker.endings().noteRefusal(device, login, refusal);
+        }
+        if (login != null) {
+            broker.logins().end(login);
+        }
+    }
+
     private CompletableFuture<Boolean> claimId(Form form, Login login) {
         String client = form.optional("client_id");
         String vhost = form.optional("vhost");
-        if (client == null || vhost == null || !mayEnter(login.rights(), vhost)) {
-            return YES;
-        }
-        LastUsers.Use use = useOf(client, form, rightsOf(login, client));
-        return lastUsers
-                .claim(use, last -> login.claimant().isEntitled() ? YES : mayFollow(last, use))
-                .thenApply(isClaimed -> {
-                    if (!isClaimed) {
-                        broker.noteUnavailable(new IllegalStateException("the client ID " + Failure.quote(client)
-                                + " has been used with other topics. Give its new user a pattern for it"));
-                    }
-                    return isClaimed;
-                });
+        return client == null || vhost == null || !mayEnter(login.rights(), vhost)
+                ? YES
+                : ids.claim(useOf(client, form, RabbitMqTopics.rightsOf(login, client)), login);
     }
 
     private static LastUsers.Use useOf(String client, Form form, Rights rights) {
         return new LastUsers.Use(client, form.text("vhost"), form.text("username"), rights.subscribe());
     }
 
-    /** It needs all that the session may have, and no more than the last user, who could otherwise not have the ID back. */
-    private CompletableFuture<Boolean> mayFollow(LastUsers.Last last, LastUsers.Use use) {
-        Rights.Topics own = use.topics();
-        if (!last.topics().areWithin(own)) {
-            return NO;
-        }
-        return followed.get(last.user()).thenApply(user -> {
-            if (user.login().roles().isEmpty()) {
-                return own.equals(Rights.Topics.ALL) || last.topics().cover(own);
-            }
-            Rights.Topics others = rightsOf(user.login(), use.client()).subscribe();
-            return own.cover(others) && others.cover(own);
-        });
-    }
-
     CompletableFuture<String> vhost(Form form) {
         return judge(form, form.optional("client_id"), (_, _) -> YES);
     }
 
-    /** A user with rules for topics gets only what MQTT needs, since any other queue or exchange would be a way round them. */
+    /** Most users get only what MQTT needs, since any other queue or exchange would be a way round their rights. */
     CompletableFuture<String> resource(Form form) {
         String client = form.optional("client_id");
         String name = form.text("name");
         String permission = form.text("permission");
-        boolean isQueue = form.text("resource").equals("queue");
-        return judge(
-                form,
-                client,
-                (_, rights) -> isQueue
-                        ? mayUseQueue(rights, client, name)
-                        : CompletableFuture.completedFuture(mayUseExchange(rights, client, name, permission)));
+        Connected visitor = new Connected(form.text("username"), form.text("vhost"));
+        return judge(form, client, (user, rights) -> {
+            if (!form.text("resource").equals("queue")) {
+                return mayUseExchange(visitor, rights, client, name, permission);
+            } else if (client == null || !MqttQueues.isOf(client, name)) {
+                return sharing.grant(visitor, rights, Reach.ALL);
+            }
+            // RabbitMQ asks this before a connection's first binding, when the queue has been made.
+            return permission.equals("write")
+                            && MqttQueues.ofSubscriptions(client).contains(name)
+                    ? stamp(visitor.vhost(), client, name, user.name())
+                    : YES;
+        });
     }
 
-    private CompletableFuture<Boolean> mayUseQueue(Rights rights, @Nullable String client, String name) {
-        if (client != null && queuesOf(client).contains(name)) {
+    /** A failure refuses nothing, since the sweep stamps too. */
+    private CompletableFuture<Boolean> stamp(String vhost, String client, String queue, String user) {
+        return Rounds.supply(() -> {
+                    sessions.stampQueue(vhost, client, queue, user);
+                    return true;
+                })
+                .exceptionally(_ -> {
+                    sweeper.sweepSoon();
+                    return true;
+                });
+    }
+
+    /** Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ before 4.1 never asks about. */
+    private CompletableFuture<Boolean> mayUseExchange(
+            Connected visitor, Rights rights, @Nullable String client, String name, String permission) {
+        boolean isTopic = name.equals(exchange);
+        boolean writes = permission.equals("write");
+        if ((isTopic && permission.equals("read"))
+                || (writes && client != null && (isTopic || name.equals(EXCHANGE_OF_DELAYED_WILLS)))) {
             return YES;
-        } else if (!hasNoRules(rights)) {
-            return NO;
         }
-        return name.startsWith(SUBSCRIPTIONS) || name.startsWith(WILLS) ? staysWithin(rights.subscribe(), "#") : YES;
-    }
-
-    private boolean mayUseExchange(Rights rights, @Nullable String client, String name, String permission) {
-        return hasNoRules(rights)
-                || switch (permission) {
-                    case "read" -> name.equals(exchange);
-                    // Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ
-                    // before 4.1 never asks about.
-                    case "write" ->
-                        client == null
-                                ? name.equals(exchange) && rights.publish().includeAll()
-                                : name.equals(exchange) || name.equals(EXCHANGE_OF_DELAYED_WILLS);
-                    default -> false;
-                };
+        return sharing.grant(visitor, rights, isTopic && writes ? Reach.PUBLISH : Reach.ALL);
     }
 
     CompletableFuture<String> topic(Form form) {
@@ -187,55 +219,39 @@ public final class RabbitMqRules {
             if (client != null && !publishes) {
                 lastUsers.noteSubscription(useOf(client, form, rights));
             }
-            return !isTopic && hasNoRules(rights)
-                    ? YES
-                    : namesWithinOthers(form, user, rights).thenCompose(taken -> {
-                        Rights.Topics topics = without(taken, publishes ? rights.publish() : rights.subscribe());
-                        return !RoutingKeys.include(topics, key) ? NO : publishes ? YES : staysWithin(topics, key);
-                    });
+            if (!isTopic && RabbitMqTopics.hasNoRules(rights)) {
+                return YES;
+            }
+            Rights.Topics own = publishes ? rights.publish() : rights.subscribe();
+            if (key.startsWith("$") && own.allow() == null) {
+                connections.noteDollarTopic(user.name());
+            }
+            String vhost = form.text("vhost");
+            return topics.allowedTo(user, rights, own, vhost)
+                    .thenCompose(allowed -> publishes
+                            ? CompletableFuture.completedFuture(RoutingKeys.include(allowed, key))
+                            : topics.mayBind(allowed, key))
+                    .thenCompose(passes ->
+                            !passes ? NO : key.startsWith("$") ? mayUseDollarTopic(own, vhost, key, publishes) : YES);
         });
     }
 
-    private CompletableFuture<Boolean> staysWithin(Rights.Topics topics, String key) {
-        return topics.allow() == null || !RoutingKeys.beginsWithAWildcard(key)
-                ? YES
-                : dollarRules.all().thenApply(rules -> !RoutingKeys.reachesBeyond(topics, key, rules));
-    }
-
-    /** In a virtual host of its own, a tenant meets no other. */
-    private CompletableFuture<List<String>> namesWithinOthers(Form form, FollowedUsers.User user, Rights rights) {
-        String tenant = vhosts.contains(form.text("vhost")) ? rights.tenant() : null;
-        return isWithinAnother(tenant)
-                .thenApply(isWithin -> Stream.concat(
-                                Stream.ofNullable(tenant).filter(_ -> isWithin),
-                                Stream.of(form.text("username")).filter(_ -> user.isWithinAnother()))
-                        .toList());
-    }
-
-    private CompletableFuture<Boolean> isWithinAnother(@Nullable String tenant) {
-        List<String> shorter = tenant == null ? List.of() : RoutingKeys.beginningsOf(tenant);
-        return shorter.isEmpty()
-                ? NO
-                : tenants.all().thenApply(all -> shorter.stream().anyMatch(all::contains));
-    }
-
-    private static Rights.Topics without(List<String> names, Rights.Topics topics) {
-        List<TopicFilter> allow = topics.allow();
-        return allow == null || names.isEmpty()
-                ? topics
-                : new Rights.Topics(
-                        allow.stream()
-                                .filter(rule -> names.stream().noneMatch(rule.toString()::contains))
-                                .toList(),
-                        topics.deny());
-    }
-
-    private static List<String> queuesOf(String client) {
-        return List.of(SUBSCRIPTIONS + client + "qos0", SUBSCRIPTIONS + client + "qos1", WILLS + client);
-    }
-
-    private static boolean hasNoRules(Rights rights) {
-        return rights.publish().includeAll() && rights.subscribe().includeAll();
+    /** RabbitMQ never asks about a delivery. So the other users' bindings and connections must be safe before this use begins. */
+    private CompletableFuture<Boolean> mayUseDollarTopic(
+            Rights.Topics own, String vhost, String key, boolean publishes) {
+        return (own.allow() == null ? topics.isShielded(key, publishes) : YES).thenCompose(isShielded -> {
+            if (!isShielded) {
+                broker.noteUnavailable(new IllegalStateException("a confined user's first wildcard could reach "
+                        + Failure.quote(key) + ", so nobody may " + (publishes ? "publish" : "subscribe")
+                        + " there until a permission names that topic"));
+                return NO;
+            }
+            return sweeper.awaitDollarRules()
+                    .thenCompose(_ -> Rounds.supply(() -> {
+                        sharing.markAsUsed(vhost, key);
+                        return true;
+                    }));
+        });
     }
 
     private CompletableFuture<String> judge(
@@ -243,9 +259,12 @@ public final class RabbitMqRules {
             @Nullable String client,
             BiFunction<FollowedUsers.User, Rights, CompletableFuture<Boolean>> allows) {
         String vhost = form.text("vhost");
-        return followed.get(form.text("username"))
+        if (management.isOwnUser(form.text("username"))) {
+            return CompletableFuture.completedFuture(ALLOW);
+        }
+        return topics.user(form.text("username"))
                 .thenCompose(user -> {
-                    Rights rights = rightsOf(user.login(), client);
+                    Rights rights = RabbitMqTopics.rightsOf(user.login(), client);
                     return user.login().roles().isPresent() && mayEnter(rights, vhost)
                             ? allows.apply(user, rights)
                             : NO;
@@ -255,10 +274,5 @@ public final class RabbitMqRules {
 
     private boolean mayEnter(Rights rights, String vhost) {
         return vhosts.contains(vhost) || vhost.equals(rights.tenant());
-    }
-
-    /** A dot in an ID adds a level here, and so could reach into another client's topics, as a slash would elsewhere. */
-    private static Rights rightsOf(Login login, @Nullable String client) {
-        return login.rightsAs(client == null ? null : client.replace('.', '/'));
     }
 }

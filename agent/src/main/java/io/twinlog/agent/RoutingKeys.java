@@ -35,6 +35,10 @@ final class RoutingKeys {
                 && inWords(topics.deny()).noneMatch(rule -> mayOverlap(rule.levels(), asked.levels()));
     }
 
+    static String firstWordOf(String keyOrRule) {
+        return keyOrRule.split("[./]", 2)[0];
+    }
+
     static boolean beginsWithAWildcard(String key) {
         return List.of("+", "#").contains(asFilter(key).levels().getFirst());
     }
@@ -51,6 +55,12 @@ final class RoutingKeys {
                 .filter(rule -> mayOverlap(rule.levels(), asked))
                 .anyMatch(rule -> !include(topics, String.join(".", rule.levels()))
                         && !include(topics, rule.levels().getFirst() + afterFirstWord));
+    }
+
+    /** Whether {@link #reachesBeyond} has judged each binding by this key. */
+    static boolean isNamed(String key, Set<String> dollarRules) {
+        return include(
+                new Topics(dollarRules.stream().map(RoutingKeys::forAnyName).toList(), List.of()), key);
     }
 
     /** A first level stays, since no wildcard stands for it. A name there may have dots. */

@@ -1,61 +1,97 @@
 package io.twinlog.agent;
 
 import io.twinlog.broker.SessionAudit;
+import io.twinlog.server.json.Json;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.BiConsumer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the {@link SessionAudit} for one adapter, from its first request {@code stored} until its socket closes. */
+/**
+ * Serves an adapter's requests about sessions that have no connection, and runs its {@link SessionAudit} from its first request
+ * {@code stored} until its socket closes.
+ */
 final class StoredSessions implements AutoCloseable {
+    /** No broker waits this long for the answer. */
+    private static final long SEARCH_SECONDS = 60;
+
     private final SessionAudit audit;
-    private final BiConsumer<String, Boolean> ask;
+    private final Consumer<Json.Output> events;
     private final Map<String, CompletableFuture<Messages.Audited>> questions = new ConcurrentHashMap<>();
-    private final ExecutorService listings =
-            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    private final Map<String, CompletableFuture<Messages.Audited>> searches = new ConcurrentHashMap<>();
     private final Thread audits;
-    /** Whether a page has failed since the last complete list. Belongs to the thread of the listings. */
-    private boolean hasGap;
 
-    /** An adapter of release 0.6 takes each session that it is asked about for an ended one, and erases what is left of it. */
-    private volatile boolean auditsAll;
+    /** Gives whether no page has failed since the last complete list. */
+    private CompletableFuture<Boolean> isWhole = CompletableFuture.completedFuture(true);
 
-    /** @param ask asks the adapter whether it has a session for a client ID, and says whether that is a plain one */
-    StoredSessions(SessionAudit audit, BiConsumer<String, Boolean> ask) {
+    private Runnable stopFollowingMoves = () -> {};
+    private Runnable stopFinding = () -> {};
+
+    /** @param events tells the adapter something, from any thread */
+    StoredSessions(SessionAudit audit, Consumer<Json.Output> events) {
         this.audit = audit;
-        this.ask = ask;
+        this.events = events;
         this.audits = Thread.ofVirtual().unstarted(() -> audit.repeat(() -> audit.check(this::stampOf)));
     }
 
+    CompletableFuture<Json.Output> serve(Messages.OnSessions call) {
+        return switch (call) {
+            case Messages.Stored page ->
+                list(page).thenApply(isComplete -> json -> json.writeBooleanField("complete", isComplete));
+            case Messages.Stamp(var clients, var others) ->
+                audit.stampsForAsync(clients, others)
+                        .thenApply(stamps -> json -> Answers.writeList(
+                                "stamps", clients.stream().map(stamps::get).toList(), json));
+            case Messages.AskFate(String client, String stamp, var others) ->
+                audit.fateOf(client, stamp, others)
+                        .thenApply(fate -> json -> json.writeStringField("fate", Json.label(fate)));
+            case Messages.Audited answer -> {
+                Objects.requireNonNullElseGet(
+                                (answer.isFound() ? searches : questions).remove(answer.client()),
+                                CompletableFuture<Messages.Audited>::new)
+                        .complete(answer);
+                yield CompletableFuture.completedFuture(json -> {});
+            }
+        };
+    }
+
     /** Pages are listed in their order. It gives whether the list is now complete. */
-    CompletableFuture<Boolean> list(Messages.Stored page) {
-        boolean isLast = page.isComplete();
-        auditsAll = page.auditsAll();
+    private CompletableFuture<Boolean> list(Messages.Stored page) {
+        if (page.wantsMoves()) {
+            stopFollowingMoves.run();
+            stopFollowingMoves = audit.followMoves(
+                    page.otherBrokers(), client -> events.accept(Answers.aboutSession("moved", client)));
+        }
+        if (page.finds()) {
+            stopFinding = audit.findWith(this::find);
+        }
         if (audits.getState() == Thread.State.NEW) {
             audits.start();
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    boolean hadGap = hasGap;
-                    hasGap = true;
-                    audit.list(page.clients(), isLast && !hadGap, page.stamps()::get);
-                    hasGap = hadGap && !isLast;
-                    return isLast && !hadGap;
-                },
-                listings);
+        CompletableFuture<Boolean> listed = isWhole.thenCompose(wasWhole -> audit.listAsync(
+                        page.clients(), page.isComplete() && wasWhole, page.stamps()::get, page.otherBrokers())
+                .thenApply(done -> wasWhole));
+        isWhole = listed.handle((wasWhole, error) -> error == null && (wasWhole || page.isComplete()));
+        return listed.thenApply(wasWhole -> wasWhole && page.isComplete());
+    }
+
+    private CompletableFuture<Optional<String>> find(String clientId) {
+        CompletableFuture<Messages.Audited> answer = searches.computeIfAbsent(
+                clientId, _ -> new CompletableFuture<Messages.Audited>().orTimeout(SEARCH_SECONDS, TimeUnit.SECONDS));
+        events.accept(Answers.aboutSession("find", clientId));
+        return answer.whenComplete((_, _) -> searches.remove(clientId, answer))
+                .thenApply(found -> found.isStored() ? Optional.of(found.stamp()) : Optional.empty());
     }
 
     private @Nullable String stampOf(String clientId, boolean isPlain) {
-        if (isPlain && !auditsAll) {
-            return "";
-        }
         CompletableFuture<Messages.Audited> answer = new CompletableFuture<>();
         questions.put(clientId, answer);
-        ask.accept(clientId, isPlain);
+        events.accept(Answers.audit(clientId, isPlain));
         try {
             return answer.get().isStored() ? answer.get().stamp() : null;
         } catch (InterruptedException | ExecutionException socketHasClosed) {
@@ -64,16 +100,10 @@ final class StoredSessions implements AutoCloseable {
         }
     }
 
-    void onAnswer(Messages.Audited audited) {
-        CompletableFuture<Messages.Audited> answer = questions.remove(audited.client());
-        if (answer != null) {
-            answer.complete(audited);
-        }
-    }
-
     @Override
     public void close() {
         audits.interrupt();
-        listings.shutdownNow();
+        stopFinding.run();
+        stopFollowingMoves.run();
     }
 }

@@ -33,8 +33,10 @@ final class Tickets {
     private static final String ALGORITHM = "HmacSHA256";
     private static final int MAC_BYTES = 32;
 
-    /** A later release must go on reading this form, since agents are upgraded under connected devices. */
-    private static final byte FORM = 1;
+    /** A later release must go on reading both forms, since agents are upgraded under connected devices. */
+    private static final byte WITHOUT_USER_VERSION = 1;
+
+    private static final byte WITH_USER_VERSION = 2;
 
     private final Mac mac;
     private final ByteBuf buffer = Unpooled.buffer();
@@ -68,7 +70,7 @@ final class Tickets {
             byte[] bytes = Base64.getUrlDecoder().decode(ticket);
             int length = bytes.length - MAC_BYTES;
             boolean isGenuine = length > 0
-                    && bytes[0] == FORM
+                    && (bytes[0] == WITHOUT_USER_VERSION || bytes[0] == WITH_USER_VERSION)
                     && MessageDigest.isEqual(
                             mac.doFinal(Arrays.copyOf(bytes, length)), Arrays.copyOfRange(bytes, length, bytes.length))
                     && Base64.getUrlEncoder()
@@ -76,7 +78,7 @@ final class Tickets {
                             .encodeToString(bytes)
                             .equals(ticket);
             return isGenuine
-                    ? Optional.of(read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1))))
+                    ? Optional.of(read(new DataInputStream(new ByteArrayInputStream(bytes, 0, length))))
                     : Optional.empty();
         } catch (IllegalArgumentException | IOException malformed) {
             return Optional.empty();
@@ -85,7 +87,11 @@ final class Tickets {
 
     private static void write(Resumption resumption, DataOutput out) throws IOException {
         Standing standing = resumption.standing();
-        out.writeByte(FORM);
+        Version userVersion = resumption.userVersion();
+        out.writeByte(userVersion == null ? WITHOUT_USER_VERSION : WITH_USER_VERSION);
+        if (userVersion != null) {
+            out.write(userVersion.toBytes());
+        }
         out.write(standing.admittedAt().toBytes());
         out.writeUTF(standing.clientId());
         out.writeUTF(standing.connection());
@@ -103,19 +109,22 @@ final class Tickets {
     }
 
     private static Resumption read(DataInput in) throws IOException {
-        byte[] admittedAt = new byte[Version.BYTES];
-        in.readFully(admittedAt);
+        Version userVersion = in.readByte() == WITH_USER_VERSION ? readVersion(in) : null;
+        Version admittedAt = readVersion(in);
         Standing standing = new Standing(
-                in.readUTF(),
-                in.readUTF(),
-                Version.fromBytes(admittedAt),
-                in.readBoolean(),
-                new Claimant(in.readUTF(), in.readBoolean()));
+                in.readUTF(), in.readUTF(), admittedAt, in.readBoolean(), new Claimant(in.readUTF(), in.readBoolean()));
         Set<String> roles = new HashSet<>();
         for (int left = in.readInt(); left > 0; left--) {
             roles.add(in.readUTF());
         }
-        return new Resumption(standing, roles, readOptional(in), readOptional(in), in.readLong(), in.readUTF());
+        return new Resumption(
+                standing, roles, readOptional(in), readOptional(in), in.readLong(), in.readUTF(), userVersion);
+    }
+
+    private static Version readVersion(DataInput in) throws IOException {
+        byte[] bytes = new byte[Version.BYTES];
+        in.readFully(bytes);
+        return Version.fromBytes(bytes);
     }
 
     private static void writeOptional(@Nullable String text, DataOutput out) throws IOException {

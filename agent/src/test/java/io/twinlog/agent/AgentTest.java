@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.BrokerVersions;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.FreePorts;
@@ -45,6 +47,8 @@ class AgentTest {
 
     private static LocalCluster cluster;
     private static Twinlog db;
+    /** A management interface whose lists are all empty. rabbitmq.test.js has the real one. */
+    private static HttpServer emptyRabbitMq;
 
     @TempDir
     Path folder;
@@ -55,7 +59,15 @@ class AgentTest {
     private BufferedReader lines;
 
     @BeforeAll
-    static void startCluster(@TempDir Path data) {
+    static void startCluster(@TempDir Path data) throws IOException {
+        emptyRabbitMq =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/api/", call -> {
+                    try (call) {
+                        call.sendResponseHeaders(200, 0);
+                        call.getResponseBody().write("[]".getBytes(UTF_8));
+                    }
+                });
+        emptyRabbitMq.start();
         cluster = LocalCluster.up(data, 1);
         db = cluster.client().timeout(PATIENCE).connect();
         BrokerTables.create(db, "mqtt").join();
@@ -64,6 +76,7 @@ class AgentTest {
 
     @AfterAll
     static void stopCluster() {
+        emptyRabbitMq.stop(0);
         db.close();
         cluster.close();
     }
@@ -235,6 +248,28 @@ class AgentTest {
     }
 
     @Test
+    void anAdapterThatNamesNoVersionAdmitsNobodyOnceTheUpgradeIsFinished() throws IOException {
+        JsonNode earlier = ask(admit("earlier", "ada"));
+        BrokerVersions.refuseOlder(db, "mqtt");
+        try {
+            assertThat(Waiting.until(() -> broker.versions().refusalOf("it", 7).isPresent(), PATIENCE))
+                    .isTrue();
+            assertThat(ask(admit("later", "ada")).at("/error/message").asText()).contains("has version 7");
+            stop();
+            startAs("east");
+            assertThat(ask(admit("later", "ada").replace("admit", "check"))
+                            .at("/error/message")
+                            .asText())
+                    .contains("has version 7");
+            assertThat(resume(earlier).get("connection")).isEqualTo(earlier.get("connection"));
+            assertThat(ask("{'id':1,'op':'hello','version':8}").has("origin")).isTrue();
+            assertThat(ask(admit("later", "ada")).has("ticket")).isTrue();
+        } finally {
+            db.delete("mqtt_versions", with("of", "brokers"));
+        }
+    }
+
+    @Test
     void anEmptyClientIdIsRefused() throws IOException {
         assertThat(ask(admit("", "ada")).at("/error/reason").asText()).isEqualTo("bad_id");
     }
@@ -286,7 +321,7 @@ class AgentTest {
 
     private String http(String question, String hostHeader) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
-        agent.serveRabbitMq(address, new RabbitMqRules(broker, Set.of("/"), "amq.topic"));
+        agent.serveRabbitMq(address, new RabbitMq(emptyRabbitMq.getAddress(), Set.of("/"), "amq.topic"));
         try (SocketChannel channel = SocketChannel.open(address)) {
             channel.write(UTF_8.encode(
                     "GET /auth/" + question + " HTTP/1.1\r\nHost: " + hostHeader + "\r\nConnection: close\r\n\r\n"));
@@ -352,6 +387,7 @@ class AgentTest {
     }
 
     private JsonNode read() throws IOException {
-        return Json.parse(lines.readLine()).node();
+        JsonNode line = Json.parse(lines.readLine()).node();
+        return line.path("event").asText().equals("audit") ? read() : line;
     }
 }

@@ -55,7 +55,8 @@ class TicketsTest {
                 random.nextBoolean() ? null : text(9),
                 random.nextBoolean() ? null : text(9),
                 random.nextLong(),
-                text(64));
+                text(64),
+                random.nextBoolean() ? null : new Version(random.nextInt(1, 99), random.nextInt(1 << 30)));
     }
 
     private String text(int most) {

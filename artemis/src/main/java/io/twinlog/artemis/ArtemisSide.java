@@ -8,18 +8,23 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.twinlog.broker.Login;
-import io.twinlog.broker.policy.Rights;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.ActiveMQExceptionType;
 import org.apache.activemq.artemis.api.core.ActiveMQRemoteDisconnectException;
+import org.apache.activemq.artemis.core.io.IOCallback;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolHandler;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManagerFactory;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
+import org.apache.activemq.artemis.core.remoting.FailureListener;
 import org.apache.activemq.artemis.core.remoting.impl.AbstractAcceptor;
 import org.apache.activemq.artemis.core.remoting.impl.netty.ActiveMQChannelHandler;
 import org.apache.activemq.artemis.core.remoting.server.impl.RemotingServiceImpl;
@@ -37,6 +42,7 @@ final class ArtemisSide {
     private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
     private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
     private static final long POLL_MILLIS = 5;
+    private static final long JOURNAL_SECONDS = 5;
 
     final MQTTConnection connection;
 
@@ -122,41 +128,34 @@ final class ArtemisSide {
         return objection;
     }
 
-    /**
-     * Takes from the ID's stored session all that this connection must not resume. No other connection may be using it.
-     *
-     * @param isStale whether a clean start on another broker has ended it
-     * @param hasBeenElsewhere whether its device has since connected to another broker
-     */
-    CompletableFuture<?> prepareSession(String clientId, Login login, boolean isStale, boolean hasBeenElsewhere) {
-        Optional<StoredSession> stored = StoredSession.of(server, clientId)
-                .filter(any -> isStale
-                        || hasBeenElsewhere
-                        || !login.rights().subscribe().equals(Rights.Topics.ALL));
-        if (stored.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
-        }
-        CompletableFuture<?> prepared = BrokerTask.start(
-                server,
-                isStale
-                        ? stored.get()::discard
-                        : () -> {
-                            if (hasBeenElsewhere) {
-                                stored.get().forgetPacketIds();
-                            }
-                            stored.get().endForbiddenSubscriptions(login);
-                        });
-        validation = prepared;
-        return prepared;
+    /** The connection does not end before this work on its ID's session. */
+    CompletableFuture<?> awaiting(CompletableFuture<?> work) {
+        validation = work;
+        return work;
     }
 
-    CompletableFuture<?> stampSession(SessionStamps stamps, String clientId, @Nullable String stamp) {
-        if (stamp == null) {
-            return CompletableFuture.completedFuture(true);
-        }
-        CompletableFuture<?> stamped = BrokerTask.start(server, () -> stamps.put(clientId, stamp));
-        validation = stamped;
-        return stamped;
+    /** Completes once what its packets have changed is in the journal. */
+    CompletableFuture<Boolean> stored() {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        connection.getSession().getInboundContext().executeOnCompletion(new IOCallback() {
+            @Override
+            public void done() {
+                done.complete(true);
+            }
+
+            @Override
+            public void onError(int code, String message) {
+                done.complete(false);
+            }
+        });
+        return done.completeOnTimeout(false, JOURNAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    boolean hasAccepted(String clientId, int number) {
+        return server.isActive()
+                && StoredSession.of(server, clientId)
+                        .filter(stored -> stored.hasAccepted(number))
+                        .isPresent();
     }
 
     QueueAliases aliases() {
@@ -173,14 +172,39 @@ final class ArtemisSide {
     void connect(MqttConnectMessage connect, boolean idIsAssigned) {
         connection.setClientIdAssignedByBroker(idIsAssigned);
         aliases().onConnect(connect.variableHeader().isCleanSession());
-        ConnectionEntry entry =
-                ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
-        if (entry != null && !isDestroyed(connection)) {
-            // The client's keep-alive time counts from here.
-            entry.lastCheck = System.currentTimeMillis();
+        if (noteActivity() && !isDestroyed(connection)) {
             hasConnect = true;
             queue.act(connect);
         }
+    }
+
+    /** It runs before Artemis closes the socket. */
+    void onKeepAliveTimeout(Runnable note) {
+        List<FailureListener> all = new ArrayList<>(connection.getFailureListeners());
+        all.add(0, new FailureListener() {
+            @Override
+            public void connectionFailed(ActiveMQException failure, boolean failedOver) {
+                if (failure.getType() == ActiveMQExceptionType.CONNECTION_TIMEDOUT) {
+                    note.run();
+                }
+            }
+
+            @Override
+            public void connectionFailed(ActiveMQException failure, boolean failedOver, String scaleDownTarget) {
+                connectionFailed(failure, failedOver);
+            }
+        });
+        connection.setFailureListeners(all);
+    }
+
+    /** The client's keep-alive time counts from here. Returns whether Artemis still has the connection. */
+    boolean noteActivity() {
+        ConnectionEntry entry =
+                ((RemotingServiceImpl) server.getRemotingService()).getConnectionEntry(connection.getID());
+        if (entry != null) {
+            entry.lastCheck = System.currentTimeMillis();
+        }
+        return entry != null;
     }
 
     /** Lets it have a session beside the connections that have its real ID, whatever its user's limit. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +39,8 @@ final class ConnectionLogins {
     /** It leaves a client the time to ask for a session, and to hear why it gets none. */
     private static final Executor AFTER_A_REFUSAL = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
+    private static final Executor AFTER_A_WILLS_TURN = CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS);
+
     private static final AttributeKey<OfMqtt> OF_MQTT = AttributeKey.valueOf(ConnectionLogins.class, "login");
 
     private record OfMqtt(ConnectionLogins broker, Login login) {}
@@ -49,6 +52,9 @@ final class ConnectionLogins {
     /** Each connection keeps its own alive, as a listener. */
     private final Cache<RemotingConnection, Tracked> ofOtherProtocols =
             Caffeine.newBuilder().weakKeys().weakValues().build();
+
+    /** For each ended login whose will is about to be sent, one that is followed in its place. */
+    private final Map<Login, Login> followedAgain = new ConcurrentHashMap<>();
 
     ConnectionLogins(Logins logins, SecurityCaches caches, Consumer<Login> onNewRights) {
         this.onNewRights = onNewRights;
@@ -90,6 +96,8 @@ final class ConnectionLogins {
             return Optional.empty();
         }
         Optional<Set<String>> inUse = knows(connection) ? logins.rolesInUse(user, password) : Optional.empty();
+        Login again = mqtt == null ? null : acceptedAgain(mqtt);
+        inUse = again == null ? inUse : again.roles();
         try {
             return inUse.isPresent() ? inUse : blocking.check(user, password);
         } catch (TimeoutException outage) {
@@ -98,10 +106,34 @@ final class ConnectionLogins {
         }
     }
 
+    /** Checks the user of a will that is due, and follows it for a while, so that the will need not wait when its turn comes. */
+    void prepareForWill(@Nullable RemotingConnection closed) {
+        Login ended = ofMqtt(closed);
+        if (ended == null || !ended.hasEnded() || ended.roles().isEmpty() || followedAgain.containsKey(ended)) {
+            return;
+        }
+        Login again = logins.followAgain(ended);
+        followedAgain.put(ended, again);
+        AFTER_A_WILLS_TURN.execute(() -> {
+            followedAgain.remove(ended, again);
+            logins.end(again);
+        });
+    }
+
+    /** Null unless its user is known to accept it still. */
+    private @Nullable Login acceptedAgain(Login ended) {
+        Login again = followedAgain.get(ended);
+        return again != null && again.verdict().isDone() && again.roles().isPresent() ? again : null;
+    }
+
     /** It waits for Twinlog only for a will that is due after its login has ended. In an outage the last rights stand. */
     Rights rightsNow(Login login) {
         if (!login.hasEnded() || login.roles().isEmpty()) {
             return login.rights();
+        }
+        Login prepared = acceptedAgain(login);
+        if (prepared != null) {
+            return prepared.rights();
         }
         Login again = logins.followAgain(login);
         try {

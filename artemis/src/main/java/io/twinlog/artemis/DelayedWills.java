@@ -5,7 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.twinlog.broker.Arrivals;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Login;
-import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.SealedPasswords;
+import java.lang.invoke.VarHandle;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,9 @@ import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSession;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.security.CheckType;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ServerSession;
@@ -33,20 +36,21 @@ final class DelayedWills {
     /** After an outage, brokers need this long to list their devices again, and the watch to catch up. */
     private static final long GRACE_MILLIS = 3000;
 
-    private static final int MOST_REFUSALS = 5;
+    private static final int MOST_FAILURES = 5;
 
-    /** @param login null after a restart */
-    private record Held(
-            HeldWill will,
-            MQTTSessionState stored,
-            @Nullable Login login) {}
+    private static final VarHandle CONNECTION =
+            PrivateFields.find(MQTTSession.class, "connection", MQTTConnection.class);
+
+    private record Held(HeldWill will, MQTTSessionState stored) {}
 
     private final ActiveMQServer server;
     private final ConnectionLogins logins;
     private final JournalMap journal;
     private final Broker broker;
     private final BoundedWait twinlog;
+    private final DueWills due;
     private final Arrivals arrivals;
+    private final SealedPasswords passwords;
     private final Map<String, Held> held = new ConcurrentHashMap<>();
     /** The sessions whose wills have just been refused, until Artemis shows the message. */
     private final Map<RemotingConnection, MQTTSessionState> toHold = new ConcurrentHashMap<>();
@@ -62,7 +66,10 @@ final class DelayedWills {
         this.journal = new JournalMap(server, "twinlog.wills");
         this.broker = broker;
         this.twinlog = new BoundedWait(() -> broker.owner(broker.name()));
+        this.due = new DueWills(
+                () -> MQTTStateManager.getInstance(server).getSessionStates().values(), this::prepare);
         this.arrivals = new Arrivals(broker, this::onArrival);
+        this.passwords = new SealedPasswords(broker);
     }
 
     /** The broker must have read its journal. */
@@ -71,7 +78,7 @@ final class DelayedWills {
         for (String clientId : journal.keys()) {
             String text = journal.get(clientId);
             if (text != null && !held.containsKey(clientId)) {
-                hold(new Held(HeldWill.parse(text), new MQTTSessionState(clientId), null));
+                hold(new Held(HeldWill.parse(text), new MQTTSessionState(clientId)));
             }
         }
     }
@@ -92,7 +99,7 @@ final class DelayedWills {
 
     /** A client with a delayed will may be let in once this completes. */
     CompletableFuture<?> expectOne() {
-        return arrivals.follow();
+        return CompletableFuture.allOf(arrivals.follow(), passwords.prepare());
     }
 
     /** The device has its ID on this broker again. The watch may miss that. */
@@ -143,10 +150,17 @@ final class DelayedWills {
         return moved.getIfPresent(state) != null;
     }
 
+    /** Asks all that a will which is due would wait for. Gives whether its device is back elsewhere. */
+    private CompletableFuture<Boolean> prepare(MQTTSessionState state) {
+        MQTTSession last = state.getSession();
+        logins.prepareForWill(last == null ? null : (MQTTConnection) CONNECTION.get(last));
+        return isElsewhere(state.getClientId());
+    }
+
     private void requireAbsence(MQTTConnection connection, MQTTSessionState state) throws ActiveMQSecurityException {
         String fate = "is dropped, since its device has connected to another broker";
         try {
-            if (!hasMoved(state) && !twinlog.await(() -> isElsewhere(state.getClientId()))) {
+            if (!hasMoved(state) && !twinlog.await(() -> due.answerFor(state))) {
                 return;
             }
         } catch (TimeoutException outage) {
@@ -164,15 +178,15 @@ final class DelayedWills {
             return;
         }
         Login login = logins.loginOf(session.getRemotingConnection(), null).orElseThrow();
-        HeldWill will = HeldWill.of(login, state.getWillTopic(), message);
+        HeldWill will = HeldWill.of(login, passwords, state.getWillTopic(), message);
         synchronized (journal) {
-            hold(new Held(will, state, login));
+            hold(new Held(will, state));
             journal.put(state.getClientId(), will.text());
         }
     }
 
     /** It is sent once its device was absent at two looks in a row. */
-    private void judgeLater(Held will, boolean wasAbsent, int refusals) {
+    private void judgeLater(Held will, boolean wasAbsent, int failures) {
         String clientId = will.stored().getClientId();
         var unused = new CompletableFuture<String>()
                 .completeOnTimeout(
@@ -185,59 +199,60 @@ final class DelayedWills {
                         return;
                     }
                     if (outage != null) {
-                        judgeLater(will, false, refusals);
+                        judgeLater(will, false, failures);
                     } else if (isBack) {
                         var unusedDrop = BrokerTask.start(server, () -> drop(will));
                     } else if (wasAbsent) {
-                        var unusedSend = BrokerTask.start(server, () -> send(will, refusals));
+                        sendIfAllowed(will, failures);
                     } else {
-                        var unusedWatch = expectOne();
-                        judgeLater(will, true, refusals);
+                        var unusedWatch = arrivals.follow();
+                        judgeLater(will, true, failures);
                     }
                 });
     }
 
-    /** A refusal may only mean that the check of its password was slow. */
-    private void send(Held will, int refusals) {
-        String clientId = will.stored().getClientId();
-        try {
-            boolean isAllowed = isAllowed(will);
-            synchronized (will.stored()) {
-                if (!will.equals(held.get(clientId))
-                        || hasMoved(will.stored())
-                        || (!isAllowed && will.login() == null)) {
-                    drop(will);
-                    return;
-                } else if (isAllowed) {
-                    will.will().send(server);
-                    drop(will);
-                    return;
-                }
+    private void sendIfAllowed(Held will, int failures) {
+        var unused = isAllowed(will).whenComplete((isAllowed, outage) -> {
+            if (outage != null) {
+                judgeLater(will, false, failures);
+            } else {
+                var unusedSend = BrokerTask.start(server, isAllowed ? () -> send(will, failures) : () -> drop(will));
             }
-        } catch (TimeoutException outage) {
-            judgeLater(will, false, refusals);
-            return;
+        });
+    }
+
+    private void send(Held will, int failures) {
+        try {
+            synchronized (will.stored()) {
+                if (will.equals(held.get(will.stored().getClientId())) && !hasMoved(will.stored())) {
+                    will.will().send(server);
+                }
+                drop(will);
+            }
         } catch (Exception failure) {
             LoggerFactory.getLogger(DelayedWills.class).warn("A will that was held cannot be sent", failure);
-        }
-        if (refusals == MOST_REFUSALS) {
-            drop(will);
-        } else {
-            judgeLater(will, true, refusals + 1);
+            if (failures == MOST_FAILURES) {
+                drop(will);
+            } else {
+                judgeLater(will, true, failures + 1);
+            }
         }
     }
 
-    private boolean isAllowed(Held due) throws TimeoutException {
-        HeldWill will = due.will();
-        if (will.user().isEmpty()) {
-            return true;
-        }
-        Login login = due.login();
-        Rights rights = login != null
-                ? logins.rightsNow(login)
-                : twinlog.await(() -> broker.rightsLeftTo(
-                        will.user(), will.hashFingerprint(), due.stored().getClientId()));
-        return new Permissions(server).mayStillPublish(rights, will.message().getAddressSimpleString());
+    private CompletableFuture<Boolean> isAllowed(Held kept) {
+        HeldWill will = kept.will();
+        return will.user().isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : passwords
+                        .rightsLeftTo(
+                                will.user(),
+                                will.hashFingerprint(),
+                                will.sealedPassword(),
+                                kept.stored().getClientId())
+                        .thenApplyAsync(
+                                rights -> new Permissions(server)
+                                        .mayStillPublish(rights, will.message().getAddressSimpleString()),
+                                server.getThreadPool());
     }
 
     /** News may be late or lost. */

@@ -3,7 +3,6 @@ package io.twinlog.artemis;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
-import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -164,12 +163,6 @@ final class HeldPackets {
     /** A part of a packet counts too. */
     boolean hasSentAhead() {
         return sentAhead > LONGEST_HEADER_BYTES;
-    }
-
-    boolean hasDisconnect() {
-        return packets.stream()
-                .anyMatch(packet -> packet.decoderResult().isSuccess()
-                        && packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT);
     }
 
     /** The client's user is accepted. Reads all that is on its way, since a close can only come behind that. */

@@ -2,8 +2,10 @@ package io.twinlog.artemis;
 
 import io.netty.buffer.ByteBufUtil;
 import io.twinlog.broker.Login;
+import io.twinlog.broker.SealedPasswords;
 import java.util.Base64;
-import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQBuffer;
 import org.apache.activemq.artemis.api.core.ActiveMQBuffers;
 import org.apache.activemq.artemis.api.core.JsonUtil;
@@ -25,6 +27,7 @@ import org.apache.activemq.artemis.core.transaction.impl.TransactionImpl;
 import org.apache.activemq.artemis.json.JsonArray;
 import org.apache.activemq.artemis.utils.ByteUtil;
 import org.apache.activemq.artemis.utils.CompositeAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A will that Artemis and its other plugins have let through. It needs no session, and so outlasts its own and the broker's run.
@@ -32,21 +35,28 @@ import org.apache.activemq.artemis.utils.CompositeAddress;
  * @param user empty if it has no row in Twinlog
  * @param hashFingerprint stands for the hash that let the device in
  * @param encoded the message, in Base64
+ * @param sealedPassword for a user whose hash has been replaced. Null in the wills that 0.7.0 held
  */
-record HeldWill(String user, String hashFingerprint, String topic, String encoded) {
+record HeldWill(
+        String user,
+        String hashFingerprint,
+        String topic,
+        String encoded,
+        @Nullable String sealedPassword) {
     /** Keeps a broker that dies just after a send from sending the will again. */
     private static final SimpleString SENT = SimpleString.of("$twinlog-wills");
 
     private static final int FIRST_BUFFER_BYTES = 1024;
 
-    static HeldWill of(Login login, String topic, Message message) {
+    static HeldWill of(Login login, SealedPasswords passwords, String topic, Message message) {
         ActiveMQBuffer bytes = ActiveMQBuffers.dynamicBuffer(FIRST_BUFFER_BYTES);
         inOnePiece(message).persist(bytes);
         return new HeldWill(
                 login.isExternal() ? "" : login.claimant().user(),
                 login.hashFingerprint(),
                 topic,
-                Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(bytes.byteBuf())));
+                Base64.getEncoder().encodeToString(ByteBufUtil.getBytes(bytes.byteBuf())),
+                login.isExternal() ? null : passwords.seal(login).orElse(null));
     }
 
     /** A large message has its body in a file. */
@@ -63,11 +73,18 @@ record HeldWill(String user, String hashFingerprint, String topic, String encode
 
     static HeldWill parse(String text) {
         JsonArray parts = JsonUtil.readJsonArray(text);
-        return new HeldWill(parts.getString(0), parts.getString(1), parts.getString(2), parts.getString(3));
+        return new HeldWill(
+                parts.getString(0),
+                parts.getString(1),
+                parts.getString(2),
+                parts.getString(3),
+                parts.getString(4, null));
     }
 
     String text() {
-        return JsonUtil.toJsonArray(List.of(user, hashFingerprint, topic, encoded))
+        return JsonUtil.toJsonArray(Stream.of(user, hashFingerprint, topic, encoded, sealedPassword)
+                        .filter(Objects::nonNull)
+                        .toList())
                 .toString();
     }
 

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.activemq.artemis.core.persistence.config.PersistedKeyValuePair;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,18 @@ final class JournalMap {
         if (values.containsKey(key)) {
             write(() -> server.getStorageManager().deleteKeyValuePair(name, key));
             values.remove(key);
+        }
+    }
+
+    synchronized void putIfAbsent(String key, String value) {
+        if (!values.containsKey(key)) {
+            put(key, value);
+        }
+    }
+
+    synchronized void removeIf(String key, Predicate<String> isDue) {
+        if (isDue.test(key)) {
+            remove(key);
         }
     }
 

@@ -1,10 +1,14 @@
 package io.twinlog.artemis;
 
+import io.twinlog.broker.Queues;
 import java.lang.invoke.VarHandle;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
@@ -16,7 +20,6 @@ import org.apache.activemq.artemis.core.server.RouteContextList;
 import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.core.server.impl.QueueImpl;
-import org.apache.activemq.artemis.selector.filter.Filterable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,7 @@ final class OldBacklogs {
     }
 
     private final ActiveMQServer server;
+    private final QueueTraffic traffic;
 
     // These go by the queue's ID.
     /** How often each copy's name had been deleted before it. */
@@ -65,10 +69,15 @@ final class OldBacklogs {
     /** That count for the last successor that began without the copy's messages. */
     private final JournalMap emptied;
 
+    /** The {@link Generation} of that successor, by its count and then by its time. */
+    private final JournalMap successors;
+
     private final JournalMap boundaries;
     private final Map<String, Doubt> doubts = new HashMap<>();
 
-    OldBacklogs(ActiveMQServer server) {
+    OldBacklogs(ActiveMQServer server, QueueTraffic traffic) {
+        this.traffic = traffic;
+        this.successors = new JournalMap(server, "twinlog.queues.successors");
         this.server = server;
         this.deletions = new JournalMap(server, "twinlog.queues.deletions");
         this.emptied = new JournalMap(server, "twinlog.queues.emptied");
@@ -78,6 +87,7 @@ final class OldBacklogs {
     void load() {
         deletions.load();
         emptied.load();
+        successors.load();
         boundaries.load();
     }
 
@@ -136,8 +146,8 @@ final class OldBacklogs {
         doubtOf(copy).wasDeclaredLate = true;
     }
 
-    /** The row had no subscription on the copy's address after this many deletions, in a read that began at this moment. */
-    void onDeleted(Queue copy, long count, long asked) throws Exception {
+    /** The row had no subscription on the copy's address, in a read that began at this moment. */
+    void onDeleted(Queue copy, Queues.Entry row, long asked) throws Exception {
         Long awaited;
         synchronized (this) {
             awaited = doubtOf(copy).awaited;
@@ -145,9 +155,9 @@ final class OldBacklogs {
                 forgetSuccessor(copy, asked);
             }
         }
-        if (awaited != null && awaited != count) {
+        if (awaited != null && awaited != row.deletions()) {
             // The successor has been deleted too, and its consumer keeps what came for it.
-            onDeclared(copy, awaited, asked);
+            onDeclared(copy, List.of(Generation.of(copy.getName().toString(), row.cluster(), awaited)), asked);
         }
     }
 
@@ -160,10 +170,17 @@ final class OldBacklogs {
         }
     }
 
-    /** The row had one, after this many deletions. */
-    void onDeclared(Queue copy, long count, long asked) throws Exception {
+    /** The row had one. */
+    void onDeclared(Queue copy, Queues.Entry row, long asked) throws Exception {
+        onDeclared(copy, Generation.allOf(copy.getName().toString(), row), asked);
+    }
+
+    private void onDeclared(Queue copy, List<Generation> present, long asked) throws Exception {
+        long count = present.get(0).deletions();
         Optional<Long> boundary = endOfBacklog(copy, count);
+        noteSuccessor(copy, present, boundary.isPresent());
         if (boundary.isPresent()) {
+            traffic.awaitArrivals(copy);
             moveAside(copy, boundary.get());
         }
         synchronized (this) {
@@ -175,6 +192,22 @@ final class OldBacklogs {
                 endDoubt(copy);
             }
         }
+    }
+
+    /** A count begins again once the row of a deletion has expired. */
+    private synchronized void noteSuccessor(Queue copy, List<Generation> present, boolean beginsEmpty) {
+        if (beginsEmpty && !doubtOf(copy).wasDeclaredLate) {
+            successors.put(keyOf(copy), present.stream().map(Generation::text).collect(Collectors.joining(",")));
+        } else if (successorIn(copy).stream().anyMatch(last -> last.follows(present.get(0)))) {
+            successors.remove(keyOf(copy));
+        }
+    }
+
+    private List<Generation> successorIn(Queue copy) {
+        return Stream.ofNullable(successors.get(keyOf(copy)))
+                .flatMap(text -> Stream.of(text.split(",")))
+                .map(Generation::parse)
+                .toList();
     }
 
     boolean hasSuccessor(Queue copy, long count) {
@@ -203,6 +236,7 @@ final class OldBacklogs {
         endDoubt(copy);
         deletions.remove(keyOf(copy));
         emptied.remove(keyOf(copy));
+        successors.remove(keyOf(copy));
     }
 
     private void endDoubt(Queue copy) {
@@ -259,9 +293,13 @@ final class OldBacklogs {
             return;
         }
         SimpleString name = asideOf(copy).getName();
+        List<Generation> successor = successorIn(copy);
+        Filter wanted = copy.getFilter();
         int moved = copy.moveReferences(
                 MOVES_AT_ONCE,
-                new Outdated(boundary, copy.getFilter()),
+                new MessageFilter(message -> message.getMessageID() < boundary
+                        || successor.stream().anyMatch(its -> its.cameAfter(message))
+                        || (wanted != null && !wanted.match(message))),
                 name,
                 false,
                 server.getPostOffice().getBinding(name));
@@ -282,10 +320,31 @@ final class OldBacklogs {
     void onStray(Queue copy, long count, RoutingContext route) throws Exception {
         RouteContextList chosen = route.getContexListing().get(copy.getAddress());
         if (chosen != null && chosen.getDurableQueues().contains(copy) && isForNobody(copy, count)) {
-            Queue aside = asideOf(copy);
-            chosen.getDurableQueues().remove(copy);
-            route.addQueue(aside.getAddress(), aside);
+            turnAway(copy, route);
         }
+    }
+
+    /** Keeps a message from each successor of a subscription for which it was routed. */
+    void turnAwayOutdated(Message message, RoutingContext route) throws Exception {
+        if (message.getExtraBytesProperty(Generation.PROPERTY) == null) {
+            return;
+        }
+        List<Queue> copies = route.getContexListing().values().stream()
+                .flatMap(chosen -> chosen.getDurableQueues().stream())
+                .filter(copy -> successorIn(copy).stream().anyMatch(its -> its.cameAfter(message)))
+                .toList();
+        for (Queue copy : copies) {
+            turnAway(copy, route);
+        }
+    }
+
+    private void turnAway(Queue copy, RoutingContext route) throws Exception {
+        Queue aside = asideOf(copy);
+        route.getContexListing()
+                .values()
+                .forEach(chosen -> chosen.getDurableQueues().remove(copy));
+        route.addQueue(aside.getAddress(), aside);
+        route.setReusable(false);
     }
 
     private synchronized boolean isForNobody(Queue copy, long count) {
@@ -299,27 +358,5 @@ final class OldBacklogs {
 
     private static String keyOf(Queue copy) {
         return copy.getID().toString();
-    }
-
-    private record Outdated(long boundary, @Nullable Filter wanted) implements Filter {
-        @Override
-        public boolean match(Message message) {
-            return message.getMessageID() < boundary || (wanted != null && !wanted.match(message));
-        }
-
-        @Override
-        public boolean match(Map<String, String> properties) {
-            return false;
-        }
-
-        @Override
-        public boolean match(Filterable other) {
-            return false;
-        }
-
-        @Override
-        public SimpleString getFilterString() {
-            return SimpleString.of(toString());
-        }
     }
 }

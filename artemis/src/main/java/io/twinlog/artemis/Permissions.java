@@ -56,6 +56,24 @@ record Permissions(ActiveMQServer server) {
             SimpleString address,
             @Nullable SimpleString queue)
             throws ActiveMQSecurityException {
+        try {
+            judge(client, rights, action, address, queue);
+        } catch (ActiveMQSecurityException forbidden) {
+            // A publish to a new topic first makes its address.
+            if (action == CheckType.SEND || action == CheckType.CREATE_ADDRESS) {
+                Turnstile.onForbiddenTopic(client);
+            }
+            throw forbidden;
+        }
+    }
+
+    private void judge(
+            RemotingConnection client,
+            Rights rights,
+            CheckType action,
+            SimpleString address,
+            @Nullable SimpleString queue)
+            throws ActiveMQSecurityException {
         if (client instanceof MQTTConnection mqtt && queue != null) {
             requireOfMqtt(mqtt, rights, action, address, queue);
         } else if (queue != null && CompositeAddress.extractQueueName(queue).startsWith(QueueAliases.RESERVED)) {

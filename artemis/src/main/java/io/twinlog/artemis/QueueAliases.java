@@ -89,8 +89,7 @@ final class QueueAliases {
                 return successor;
             }
         }
-        String alias =
-                SHARE + (isShared ? OF_A_GROUP + filter.substring(SHARE.length()) : groupOf(clientId) + "/" + filter);
+        String alias = aliasOf(clientId, filter);
         SimpleString reserved = queues.queueOf(clientId, alias);
         return server.locateQueue(reserved) != null
                         || isOnAnotherAddress(usual, filter)
@@ -103,6 +102,13 @@ final class QueueAliases {
                                 && CompositeAddress.isFullyQualified(clientId))
                 ? alias
                 : null;
+    }
+
+    static String aliasOf(String clientId, String filter) {
+        return SHARE
+                + (MQTTUtil.isSharedSubscription(filter)
+                        ? OF_A_GROUP + filter.substring(SHARE.length())
+                        : groupOf(clientId) + "/" + filter);
     }
 
     private Map<String, String> givenTo(String clientId) {

@@ -3,6 +3,7 @@ package io.twinlog.artemis;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD;
+import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BANNED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED;
@@ -28,6 +29,7 @@ enum Refusal {
     BAD_METHOD(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD),
     BY_ARTEMIS(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_NOT_AUTHORIZED_5),
     OVER_LIMIT(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_QUOTA_EXCEEDED),
+    BANNED(CONNECTION_REFUSED_NOT_AUTHORIZED, CONNECTION_REFUSED_BANNED),
     ELSEWHERE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_USE_ANOTHER_SERVER),
     UNAVAILABLE(CONNECTION_REFUSED_SERVER_UNAVAILABLE, CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
 
@@ -47,6 +49,7 @@ enum Refusal {
             case BAD_USER, KICKED -> BAD_USER;
             case BAD_ID, ID_IN_USE -> BAD_ID;
             case LIMIT -> OVER_LIMIT;
+            case BANNED -> BANNED;
         };
     }
 

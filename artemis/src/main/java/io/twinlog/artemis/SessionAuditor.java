@@ -1,6 +1,7 @@
 package io.twinlog.artemis;
 
 import io.twinlog.broker.SessionAudit;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,10 +15,6 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
         implements Runnable {
     private static final long START_POLL_MILLIS = 100;
 
-    SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids) {
-        this(server, audit, ids, new SessionStamps(server));
-    }
-
     /** Until it is interrupted. */
     @Override
     public void run() {
@@ -30,15 +27,15 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
                 .filter(state -> state.getValue().getClientSessionExpiryInterval() != 0)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+        List<String> unstamped = lasting.stream()
+                .filter(clientId -> SessionStamps.NONE.equals(stamps.of(clientId)))
+                .toList();
+        audit.stampsFor(unstamped).forEach(stamps::putIfAbsent);
         // A connection leaves its session behind, so it is looked for first.
         Predicate<String> isPresent = clientId ->
                 ids.has(clientId) || StoredSession.of(server, clientId).isPresent();
         long rows = audit.run(lasting, isPresent, stamps::of);
-        try {
-            stamps.keepOnly(isPresent);
-        } catch (Exception journalHasFailed) {
-            throw new IllegalStateException(journalHasFailed);
-        }
+        stamps.keepOnly(isPresent);
         return rows;
     }
 

@@ -1,17 +1,32 @@
 package io.twinlog.artemis;
 
 import io.twinlog.broker.EndedSessions;
+import io.twinlog.broker.Fate;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.protocol.Version;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.core.server.ServerSession;
 import org.jspecify.annotations.Nullable;
 
 /** All of a broker's {@link StoredSession}s. */
-record SessionShelf(ActiveMQServer server, LocalIds ids, SessionStamps stamps, SubscriptionQueues subscriptions)
+record SessionShelf(
+        ActiveMQServer server,
+        LocalIds ids,
+        SessionStamps stamps,
+        SubscriptionQueues subscriptions,
+        RetiredQueues retired,
+        MoveTimes moves)
         implements EndedSessions.Shelf {
     /** Loads them before the first acceptor does, which then does so again. Returns whether there are any. */
     boolean loadEarly() throws Exception {
@@ -48,9 +63,92 @@ record SessionShelf(ActiveMQServer server, LocalIds ids, SessionStamps stamps, S
 
     @Override
     public CompletableFuture<?> discard(String clientId) {
+        onCurrent(clientId);
+        return change(clientId, this::discard);
+    }
+
+    private void discard(StoredSession stored) throws Exception {
+        retired.purge(stored.state());
+        stored.discard();
+    }
+
+    @Override
+    public void onMoved(String clientId, Version at) {
+        moves.onMoved(clientId, at);
+    }
+
+    @Override
+    public void onCurrent(String clientId) {
+        moves.forget(clientId);
+        retired.forget(clientId);
+    }
+
+    @Override
+    public CompletableFuture<?> retire(String clientId) {
+        long firstLate = moves.firstLate(clientId);
+        return change(clientId, stored -> {
+            stored.forgetPacketIds();
+            retired.retire(stored.state(), firstLate);
+        });
+    }
+
+    /** Takes from the ID's stored session all that a new connection must not resume. No other connection may be using it. */
+    CompletableFuture<?> prepare(String clientId, Login login, Fate fate) {
+        StoredSession stored = StoredSession.of(server, clientId).orElse(null);
+        long firstLate = moves.firstLate(clientId);
+        if (stored == null || fate != Fate.CURRENT) {
+            onCurrent(clientId);
+        }
+        if (stored == null) {
+            return CompletableFuture.completedFuture(true);
+        } else if (fate == Fate.ENDED) {
+            return BrokerTask.start(server, () -> discard(stored));
+        } else if (fate == Fate.OUTDATED) {
+            return BrokerTask.start(server, () -> {
+                retired.offer(stored.state(), firstLate);
+                stored.forget();
+            });
+        }
+        return login.rights().subscribe().equals(Rights.Topics.ALL)
+                ? CompletableFuture.completedFuture(true)
+                : BrokerTask.start(server, () -> stored.endForbiddenSubscriptions(login));
+    }
+
+    /** What the broker itself knows may add to a verdict, since a restore can make Twinlog forget a move. */
+    Fate fateOf(String clientId, Fate judged, boolean isCleanStart) {
+        boolean isOutdated = judged == Fate.OUTDATED
+                || (judged == Fate.CURRENT
+                        && StoredSession.of(server, clientId)
+                                .filter(stored -> retired.hasRetired(stored.state()))
+                                .isPresent());
+        return !isOutdated ? judged : isCleanStart ? Fate.ENDED : Fate.OUTDATED;
+    }
+
+    void onConsumer(ServerConsumer consumer) throws ActiveMQException {
+        ServerSession session = server.getSessionByID(consumer.getSessionID());
+        if (session == null || !(session.getRemotingConnection() instanceof MQTTConnection client)) {
+            return;
+        }
+        Queue queue = consumer.getQueue();
+        try {
+            retired.onConsumer(queue, client.getClientID());
+        } catch (ActiveMQException refusal) {
+            throw refusal;
+        } catch (Exception failure) {
+            throw new ActiveMQException("the queue " + queue.getName() + " cannot be used again: " + failure);
+        }
+    }
+
+    private interface Change {
+        void apply(StoredSession stored) throws Exception;
+    }
+
+    private CompletableFuture<?> change(String clientId, Change change) {
         StoredSession stored =
                 whileRunning(() -> StoredSession.of(server, clientId)).orElse(null);
         subscriptions.beforeAnEnd();
-        return stored == null ? CompletableFuture.completedFuture(true) : BrokerTask.start(server, stored::discard);
+        return stored == null
+                ? CompletableFuture.completedFuture(true)
+                : BrokerTask.start(server, () -> change.apply(stored));
     }
 }

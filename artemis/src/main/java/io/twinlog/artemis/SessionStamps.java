@@ -1,63 +1,118 @@
 package io.twinlog.artemis;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import java.util.function.Predicate;
-import org.apache.activemq.artemis.core.persistence.config.PersistedKeyValuePair;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The stamp of each stored MQTT session. They are in the broker's journal, and so go wherever the sessions go, as to a backup. Use it
- * only once the broker has loaded that.
- */
+/** The stamp of each stored MQTT session. They are in the broker's journal, and so go wherever the sessions go, as to a backup. */
 final class SessionStamps {
+    /** In place of the stamp of a session that has none. */
+    static final String NONE = "";
+
     private static final String MAP = "twinlog.sessions";
 
-    private final ActiveMQServer server;
-    private @Nullable Map<String, String> stamps;
+    /** An ID above those of the queues that were made under the plugin, and below those of the broker's next run. */
+    private static final String RUN_ENDS_AT = "endsAt";
 
-    SessionStamps(ActiveMQServer server) {
+    /** After a crash, Artemis skips the rest of a batch of 2^31 IDs. */
+    private static final long HEADROOM = 1 << 24;
+
+    private final ActiveMQServer server;
+    private final SubscriptionQueues subscriptions;
+    private final JournalMap runs;
+    private final JournalMap stamps;
+    private volatile boolean isLoaded;
+    private boolean isRunning;
+
+    SessionStamps(ActiveMQServer server, SubscriptionQueues subscriptions) {
+        this.subscriptions = subscriptions;
         this.server = server;
+        this.runs = new JournalMap(server, "twinlog.runs");
+        this.stamps = new JournalMap(server, MAP);
     }
 
-    private synchronized Map<String, String> stamps() {
-        if (stamps == null) {
-            Map<String, String> loaded = new ConcurrentHashMap<>();
-            Map<String, PersistedKeyValuePair> stored =
-                    server.getStorageManager().getPersistedKeyValuePairs(MAP);
-            // A broker without persistence gives null.
-            if (stored != null) {
-                stored.forEach((clientId, pair) -> loaded.put(clientId, pair.getValue()));
+    /** The broker must have read its journal. */
+    private JournalMap stamps() {
+        if (!isLoaded) {
+            synchronized (this) {
+                if (!isLoaded) {
+                    stamps.load();
+                    isLoaded = true;
+                }
             }
-            stamps = loaded;
         }
         return stamps;
     }
 
-    /** A stamp outlasts a session that has expired, and then counts for nothing. */
+    /** Null if there is no session, or it ends with its connection and has none. A stamp outlasts an expired session, and then counts for nothing. */
     @Nullable
     String of(String clientId) {
-        return StoredSession.of(server, clientId).isPresent() ? stamps().get(clientId) : null;
+        return StoredSession.of(server, clientId)
+                .map(session -> Optional.ofNullable(stamps().get(clientId))
+                        .orElse(session.state().getClientSessionExpiryInterval() == 0 ? null : NONE))
+                .orElse(null);
+    }
+
+    /** It blocks. */
+    void putIfAbsent(String clientId, String stamp) {
+        stamps().putIfAbsent(clientId, stamp);
     }
 
     /** It blocks. The caller must be present for {@link #keepOnly}. */
-    void put(String clientId, String stamp) throws Exception {
-        // This waits for a removal that is under way.
-        Map<String, String> known = stamps();
-        server.getStorageManager().storeKeyValuePair(new PersistedKeyValuePair(MAP, clientId, stamp));
-        known.put(clientId, stamp);
+    void put(String clientId, String stamp) {
+        stamps().put(clientId, stamp);
     }
 
-    void keepOnly(Predicate<String> isPresent) throws Exception {
-        for (String clientId : List.copyOf(stamps().keySet())) {
-            synchronized (this) {
-                if (!isPresent.test(clientId)) {
-                    server.getStorageManager().deleteKeyValuePair(MAP, clientId);
-                    stamps().remove(clientId);
-                }
+    void keepOnly(Predicate<String> isPresent) {
+        for (String clientId : stamps().keys()) {
+            stamps().removeIf(clientId, isPresent.negate());
+        }
+    }
+
+    /** Call it every few seconds, in case of a crash. */
+    synchronized void noteRun() {
+        String endsAt = runs.get(RUN_ENDS_AT);
+        long now = isRunning ? server.getStorageManager().generateID() : 0;
+        if (isRunning && (endsAt == null || Long.parseLong(endsAt) - now < HEADROOM / 2)) {
+            runs.put(RUN_ENDS_AT, Long.toString(now + HEADROOM));
+        }
+    }
+
+    /** The broker may run without the plugin from now on. */
+    synchronized void noteStop() {
+        if (isRunning) {
+            isRunning = false;
+            runs.put(RUN_ENDS_AT, Long.toString(server.getStorageManager().generateID()));
+        }
+    }
+
+    /** Takes its stamp from each session that has no queue from the plugin's last run, since it may be another's by now. */
+    synchronized void forgetReplaced() {
+        runs.load();
+        long endedAt =
+                Optional.ofNullable(runs.get(RUN_ENDS_AT)).map(Long::valueOf).orElse(Long.MAX_VALUE);
+        for (String clientId : stamps().keys()) {
+            List<Queue> own = StoredSession.of(server, clientId)
+                    .map(session ->
+                            subscriptions.queuesOf(session.state(), filter -> !MQTTUtil.isSharedSubscription(filter)))
+                    .orElse(List.of());
+            if (!own.isEmpty()
+                    && own.stream().allMatch(queue -> queue.getID() > endedAt)
+                    && !wasGivenAfter(endedAt, clientId)) {
+                stamps.remove(clientId);
             }
         }
+        isRunning = true;
+        noteRun();
+    }
+
+    /** A plugin of 0.7.0 stamps its sessions, but keeps no record of its run. */
+    private boolean wasGivenAfter(long id, String clientId) {
+        var stamp = server.getStorageManager().getPersistedKeyValuePairs(MAP).get(clientId);
+        return stamp != null && stamp.getStoreId() > id;
     }
 }

@@ -19,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQIllegalStateException;
@@ -111,8 +113,8 @@ final class SharedQueues implements AutoCloseable {
         this.resumed = new JournalMap(server, "twinlog.queues.resumed");
         this.resumedAt = new JournalMap(server, "twinlog.queues.resumedAt");
         this.defended = new JournalMap(server, "twinlog.queues.defended");
-        this.backlogs = new OldBacklogs(server);
-        this.marks = new DeletionMarks(server, queues::onChange);
+        this.backlogs = new OldBacklogs(server, traffic);
+        this.marks = new DeletionMarks(server, queues);
         this.redistribution = new Redistribution(server, name -> shared.get(name) != null);
     }
 
@@ -124,8 +126,13 @@ final class SharedQueues implements AutoCloseable {
             resumedAt.load();
             defended.load();
             backlogs.load();
-            Stream.concat(shared.keys().stream(), outlived.keys().stream())
-                    .forEach(name -> clusteredCopy(name).ifPresent(backlogs::onStart));
+            List<Queue> subscriptions = Stream.concat(shared.keys().stream(), outlived.keys().stream())
+                    .flatMap(name -> clusteredCopy(name).stream())
+                    .toList();
+            subscriptions.forEach(backlogs::onStart);
+            marks.load(subscriptions.stream()
+                    .map(copy -> copy.getName().toString())
+                    .collect(Collectors.toSet()));
             traffic.notePreparedTransactions();
             server.getManagementService().addNotificationListener(redistribution);
             server.getManagementService().addNotificationListener(marks);
@@ -135,6 +142,7 @@ final class SharedQueues implements AutoCloseable {
     }
 
     void onAdded(Binding binding) {
+        marks.late.onAdded(binding);
         if (binding instanceof RemoteQueueBinding peer) {
             String name = peer.getRoutingName().toString();
             clusteredCopy(name).ifPresent(copy -> {
@@ -159,14 +167,15 @@ final class SharedQueues implements AutoCloseable {
     void beforeRoute(Message message, RoutingContext route) throws ActiveMQException {
         if (server.getConfiguration().isClustered()) {
             try {
-                for (var mark : DeletionMarks.take(message, () -> isAnotherBroker(route.getServerSession()))
-                        .entrySet()) {
+                BooleanSupplier isFromAPeer = () -> isAnotherBroker(route.getServerSession());
+                for (var mark : DeletionMarks.take(message, isFromAPeer).entrySet()) {
                     Queue copy = clusteredCopy(mark.getKey()).orElse(null);
                     if (copy != null && resumed.get(mark.getKey()) == null) {
                         backlogs.onStray(copy, mark.getValue(), route);
                     }
                 }
-                marks.put(message, route);
+                marks.put(message, route, isFromAPeer);
+                backlogs.turnAwayOutdated(message, route);
             } catch (Exception failure) {
                 // A bridge would not send a refused message again.
                 LoggerFactory.getLogger(SharedQueues.class)
@@ -519,9 +528,9 @@ final class SharedQueues implements AutoCloseable {
                     && backlogs.hasSuccessor(queue, entry.get().deletions())) {
                 copies.refilter(queue, QueueConfiguration.fromJSON(definition));
             }
-            backlogs.onDeclared(queue, entry.get().deletions(), asked);
+            backlogs.onDeclared(queue, entry.get(), asked);
         } else {
-            backlogs.onDeleted(queue, entry.get().deletions(), asked);
+            backlogs.onDeleted(queue, entry.get(), asked);
         }
     }
 

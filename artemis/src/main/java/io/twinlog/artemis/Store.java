@@ -22,13 +22,16 @@ final class Store implements AutoCloseable {
     final Intake intake = new Intake(System::nanoTime);
     final SessionAuditor auditor;
     final DelayedWills wills;
+    final RetiredQueues retired;
+    final SessionShelf shelf;
 
     private final Settings settings;
-    private final ActiveMQServer server;
+    final ActiveMQServer server;
     private final CheckedSecurityStore.Check check;
-    private final SessionShelf shelf;
+    private final VersionProbe probe;
     private final EndedSessions ended;
     private final List<Thread> threads;
+    private volatile boolean isActive;
 
     Store(Settings settings, ActiveMQServer server) {
         String name = settings.broker().orElse(server.getConfiguration().getName());
@@ -47,14 +50,38 @@ final class Store implements AutoCloseable {
         this.server = server;
         this.wills = new DelayedWills(server, broker, connectionLogins);
         this.check = wills.after(sessions.checkBy(connectionLogins));
-        this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids);
-        this.shelf = new SessionShelf(server, ids, auditor.stamps(), subscriptions);
+        this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids, new SessionStamps(server, subscriptions));
+        this.retired = new RetiredQueues(server, subscriptions);
+        MoveTimes moves = new MoveTimes(() -> server.getStorageManager().generateID(), System::nanoTime);
+        this.probe = new VersionProbe(server, broker, moves);
+        this.shelf = new SessionShelf(server, ids, auditor.stamps(), subscriptions, retired, moves);
         this.ended = new EndedSessions(broker, shelf);
         this.threads = List.of(
-                new Thread(auditor, "twinlog-session-audit"), new Thread(this::followEnds, "twinlog-ended-sessions"));
+                new Thread(auditor, "twinlog-session-audit"),
+                new Thread(this::followEnds, "twinlog-ended-sessions"),
+                new Thread(this::stayInTouch, "twinlog-probe"));
         for (Thread thread : threads) {
             thread.setDaemon(true);
             thread.start();
+        }
+    }
+
+    private void stayInTouch() {
+        try {
+            auditor.awaitMqtt();
+            while (true) {
+                Thread.sleep(MoveTimes.PROBE_MILLIS);
+                if (isActive) {
+                    try {
+                        auditor.stamps().noteRun();
+                        probe.ask();
+                    } catch (RuntimeException journalFailure) {
+                        // The last answer goes on counting.
+                    }
+                }
+            }
+        } catch (InterruptedException brokerHasStopped) {
+            Thread.currentThread().interrupt();
         }
     }
 
@@ -67,11 +94,15 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** The broker is about to join its peers, which would take the messages of the sessions that ended while it was down. */
+    /** The broker is about to serve, and to join its peers. No session that ended or moved while it was down may take or give messages. */
     void beforeJoining() {
         try {
-            if (server.getConfiguration().isClustered() && shelf.loadEarly()) {
-                subscriptions.markStored();
+            boolean hasSessions = shelf.loadEarly();
+            auditor.stamps().forgetReplaced();
+            new StoredQueueSplit(server, subscriptions).run();
+            subscriptions.markStored();
+            retired.load();
+            if (hasSessions) {
                 ended.catchUp();
             }
         } catch (InterruptedException brokerHasStopped) {
@@ -81,10 +112,26 @@ final class Store implements AutoCloseable {
         }
     }
 
+    /** In place of that, for a broker that was already serving when it got the plugin. */
+    void onLateStart() {
+        auditor.stamps().forgetReplaced();
+        try {
+            retired.load();
+        } catch (Exception failure) {
+            throw new IllegalStateException(failure);
+        }
+    }
+
+    CompletableFuture<?> stamp(String clientId, @Nullable String stamp) {
+        return stamp == null
+                ? CompletableFuture.completedFuture(true)
+                : BrokerTask.start(server, () -> auditor.stamps().put(clientId, stamp));
+    }
+
     /** In a cluster of brokers, the client's first subscription would draw the messages of an ended session that is still there. */
     CompletableFuture<?> recordClaim(String clientId, SessionClaim claim, QueueAliases aliases) {
         wills.onReturn(clientId);
-        CompletableFuture<?> recorded = claim.record(List.of(), SessionClaim.StampPlace.BESIDE);
+        CompletableFuture<?> recorded = claim.record(List.of());
         return server.getConfiguration().isClustered()
                 ? recorded.thenCompose(onDisk -> ended.awaitDiscards(clientId, claim))
                         .thenAccept(areGone -> claim.lastCleanStart()
@@ -99,8 +146,16 @@ final class Store implements AutoCloseable {
 
     /** The broker has loaded its own queues. */
     void onActive() {
+        probe.onStart();
+        isActive = true;
         wills.load();
         Optional.ofNullable(queues).ifPresent(SharedQueues::onActive);
+    }
+
+    /** The plugin ends its work on a broker whose journal is still open. */
+    void onInactive() {
+        isActive = false;
+        auditor.stamps().noteStop();
     }
 
     boolean mayHaveOtherUsersThan(Store other) {

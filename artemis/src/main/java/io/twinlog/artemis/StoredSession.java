@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSubscriptionManager;
@@ -13,6 +14,7 @@ import org.apache.activemq.artemis.core.protocol.mqtt.PacketIdCache;
 import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.utils.ByteUtil;
 import org.apache.activemq.artemis.utils.CompositeAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -43,23 +45,47 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
      * the next message with such a number for a repeat. No connection may be using the session.
      */
     void forgetPacketIds() throws Exception {
-        SimpleString name = PacketIdCache.getCacheName(
-                server.getInternalNamingPrefix(), state.getClientId(), PacketIdCache.TYPE.PUBLISH);
-        if (server.getPostOffice().duplicateIDCacheExists(name)) {
-            server.getPostOffice().getDuplicateIDCache(name).clear();
-            // Twinlog is about to forget that the device was away.
-            server.getStorageManager().waitOnOperations();
+        synchronized (state) {
+            DuplicateIDCache numbers =
+                    publishCacheOf(server, state.getClientId()).orElse(null);
+            if (numbers != null) {
+                numbers.clear();
+            }
         }
+    }
+
+    /** Whether Artemis has taken a message of QoS 2 with this number, which the device has yet to release. */
+    boolean hasAccepted(int number) {
+        return publishCacheOf(server, state.getClientId())
+                .filter(numbers -> numbers.contains(ByteUtil.intToBytes(number)))
+                .isPresent();
+    }
+
+    /** Where Artemis keeps those numbers. It makes one at the session's first such message. */
+    static Optional<DuplicateIDCache> publishCacheOf(ActiveMQServer server, String clientId) {
+        SimpleString name =
+                PacketIdCache.getCacheName(server.getInternalNamingPrefix(), clientId, PacketIdCache.TYPE.PUBLISH);
+        return Optional.of(name)
+                .filter(server.getPostOffice()::duplicateIDCacheExists)
+                .map(server.getPostOffice()::getDuplicateIDCache);
     }
 
     /** Ends it as if it had expired. No connection may be using it. */
     void discard() throws Exception {
-        String clientId = state.getClientId();
         synchronized (state) {
             if (state.getSession() != null && state.isWill() && state.isFailed()) {
                 state.getSession().sendWillMessage();
             }
             endSubscriptions(filter -> true);
+        }
+        forget();
+    }
+
+    /** Ends it with no will, and leaves its queues. No connection may be using it. */
+    void forget() throws Exception {
+        String clientId = state.getClientId();
+        synchronized (state) {
+            state.setWill(false);
             manager.removeDurableSubscriptionState(clientId);
             manager.clearPacketIdCorrelation(clientId);
             for (PacketIdCache.TYPE kind : PacketIdCache.TYPE.values()) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
@@ -178,6 +179,33 @@ final class SubscriptionQueues {
         return use != null && !(use.isShared && isShared) && isUsedBesides(clientId, queue, use);
     }
 
+    /** Whether a consumer has the queue, or a stored session whose ID does not pass the test. */
+    boolean isUsedBesides(Predicate<String> isLeftOut, Queue queue) {
+        beforeAnEnd();
+        return queue.getConsumerCount() > 0
+                || usersOf(queue.getName()).stream()
+                        .anyMatch(other -> !isLeftOut.test(other) && isStoredFor(other, queue.getName()));
+    }
+
+    /** It may include some that have left. */
+    Set<String> usersOf(SimpleString queue) {
+        return uses.getOrDefault(queue, new Use(false, Set.of())).clientIds;
+    }
+
+    boolean isStoredFor(String clientId, SimpleString queue) {
+        MQTTSessionState session = states().get(clientId);
+        return session != null && !filtersOn(queue, session).isEmpty();
+    }
+
+    /** Those that exist, of the session's filters that pass the test. */
+    List<Queue> queuesOf(MQTTSessionState session, Predicate<String> test) {
+        return filtersOf(session)
+                .filter(test)
+                .map(filter -> Routes.queue(server, queueOf(session.getClientId(), filter)))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** A connected session gets its subscription only after its consumer. */
     private boolean isUsedBesides(String clientId, SimpleString queue, Use use) {
         return sessionsOf(use)
@@ -250,10 +278,8 @@ final class SubscriptionQueues {
         return use.clientIds.stream().map(states()::get).filter(Objects::nonNull);
     }
 
-    private List<String> filtersOn(SimpleString queue, MQTTSessionState state) {
-        return filtersOf(state)
-                .filter(filter -> queueOf(state.getClientId(), filter).equals(queue))
-                .toList();
+    List<String> filtersOn(SimpleString queue, MQTTSessionState state) {
+        return FilterIndex.filtersOn(queue, state, filter -> queueOf(state.getClientId(), filter));
     }
 
     static Stream<String> filtersOf(MQTTSessionState state) {

@@ -8,38 +8,48 @@ import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
+import io.twinlog.broker.Cause;
 import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener;
+import io.twinlog.broker.Connector;
+import io.twinlog.broker.Denied;
+import io.twinlog.broker.Fate;
+import io.twinlog.broker.Handshake;
 import io.twinlog.broker.Login;
+import io.twinlog.broker.Receipts;
 import io.twinlog.broker.SessionClaim;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claimant;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
+import org.apache.activemq.artemis.spi.core.protocol.RemotingConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the place of the decoder in one connection's pipeline, and holds its CONNECT back. It checks the user, asks whether Artemis
- * would let the client in, and only then takes the ID. No thread waits meanwhile. Its state belongs to the connection's thread.
+ * Takes the place of the decoder in one connection's pipeline, and holds its CONNECT back. It is Artemis's part in the
+ * {@link Handshake}, and then passes the packets on. No thread waits meanwhile. Its state belongs to the connection's thread.
  *
  * <p>A client that has sent its packets and left takes no ID, since its next connection may have that by now. They are still delivered,
  * apart from its {@link Resends}. It begins no stored session, since its device may have made a clean start elsewhere by then.
  */
-final class Turnstile extends ChannelDuplexHandler implements ConnectionListener {
+final class Turnstile extends ChannelDuplexHandler implements ConnectionListener, Connector {
     private static final byte SESSION_TAKEN_OVER = (byte) 0x8E;
     private static final byte SERVER_SHUTTING_DOWN = (byte) 0x8B;
     private static final byte NOT_AUTHORIZED = (byte) 0x87;
     private static final byte ADMINISTRATIVE_ACTION = (byte) 0x98;
-    private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
     private enum State {
         NEW,
@@ -64,6 +74,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private State state = State.NEW;
     private @Nullable MqttConnectMessage connect;
+    /** Set while it is admitting. */
+    private @Nullable Handshake handshake;
     /** The client ID that Artemis was given. */
     private String sessionId = "";
 
@@ -79,6 +91,17 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     /** Set if the client had left before Artemis got its CONNECT, and has a session that lasts. */
     private @Nullable Resends resends;
 
+    private final TopicAliases topics = new TopicAliases();
+
+    /** Set once its session is recorded, if that lasts or the device has brought receipts. */
+    private volatile @Nullable Repeats repeats;
+
+    /** The answers to repeats, until they can follow the CONNACK. */
+    private @Nullable List<MqttMessage> earlyAnswers;
+
+    /** The ID whose outdated session it has ended. */
+    private @Nullable String replaced;
+
     private boolean sessionLasts;
     /** Artemis has the CONNECT, but not yet all that was held. It gets the rest even if the connection closes. */
     private boolean replays;
@@ -86,6 +109,13 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     private boolean closed;
     private @Nullable Throwable failure;
     private @Nullable Why loss;
+
+    /** Set from its CONNECT on. */
+    private volatile @Nullable Connection connection;
+
+    /** What a close by Artemis would be for. */
+    private volatile Cause artemisCause = Cause.BY_BROKER;
+
     private volatile @Nullable ChannelHandlerContext context;
 
     Turnstile(Store store, ArtemisSide artemis, LocalIds ids, HeldPackets held, Intake.Ticket ticket) {
@@ -151,12 +181,17 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             sessionLasts = !idIsAssigned && Connects.sessionLasts(first);
             connect = idIsAssigned ? Connects.withNewId(first) : first;
             ids.arrive(clientId(), this, ended);
-            Connects.flaw(first).ifPresentOrElse(this::refuse, this::checkUser);
+            Connects.flaw(first).ifPresentOrElse(this::refuse, this::beginHandshake);
         } else if (state == State.ADMITTING && !isConnect) {
             held.add(message);
+            if (isDisconnect(message)) {
+                handshake().onLeaving();
+            }
         } else if ((state == State.CONNECTING || state == State.OPEN || replays) && !isConnect) {
-            (resends == null ? Optional.of(message) : resends.filter(message))
-                    .ifPresent(packet -> artemis.read(sessionId, packet));
+            if (isDisconnect(message)) {
+                noteEnd(Cause.LEFT);
+            }
+            passOn(topics.resolve(message));
         } else {
             // The protocol allows exactly one CONNECT, and nothing before it.
             ReferenceCountUtil.release(message);
@@ -165,99 +200,168 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         }
     }
 
-    /** Goes on with the admission on the connection's thread, unless it has ended meanwhile. */
-    private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
-        if (step.isDone()) {
-            goOn(step, next);
+    private static boolean isDisconnect(MqttMessage message) {
+        return message.decoderResult().isSuccess() && message.fixedHeader().messageType() == MqttMessageType.DISCONNECT;
+    }
+
+    private void noteEnd(Cause cause) {
+        Optional.ofNullable(connection).ifPresent(own -> own.noteEnd(cause));
+    }
+
+    /** A client of MQTT 5 is told so in its answer, and stays. From any thread. */
+    static void onForbiddenTopic(RemotingConnection client) {
+        Turnstile own = client.getTransportConnection() instanceof NettyConnection netty
+                ? netty.getNettyChannel().pipeline().get(Turnstile.class)
+                : null;
+        if (own != null && !own.speaksMqtt5) {
+            own.artemisCause = Cause.FORBIDDEN_TOPIC;
+        }
+    }
+
+    @Override
+    public void close(ChannelHandlerContext closing, ChannelPromise promise) {
+        if (failure == null && isOpen()) {
+            noteEnd(artemisCause);
+        }
+        var unused = closing.close(promise);
+    }
+
+    private void passOn(MqttMessage packet) {
+        Repeats known = repeats;
+        if (resends != null) {
+            resends.filter(packet).ifPresent(rest -> artemis.read(sessionId, rest));
+        } else if (known == null) {
+            artemis.read(sessionId, packet);
         } else {
-            var unused = step.whenComplete((value, error) -> onItsThread(() -> goOn(step, next)));
+            known.onRead(packet).ifPresentOrElse(this::answerRepeat, () -> artemis.read(sessionId, packet));
         }
     }
 
-    private <T> void goOn(CompletableFuture<T> done, Consumer<T> next) {
-        try {
-            if (state == State.ADMITTING) {
-                next.accept(done.join());
-            }
-        } catch (RuntimeException | LinkageError | OutOfMemoryError error) {
-            onItsThread(() -> {
-                if (state == State.ADMITTING) {
-                    refuseFor(error);
-                }
-            });
+    private void answerRepeat(MqttMessage answer) {
+        if (state == State.CONNECTING) {
+            earlyAnswers = Objects.requireNonNullElseGet(earlyAnswers, ArrayList::new);
+            earlyAnswers.add(answer);
+        } else if (state == State.OPEN) {
+            var unusedNote = artemis.noteActivity();
+            var unused = context().writeAndFlush(answer);
         }
     }
 
-    private void checkUser() {
+    private void beginHandshake() {
         Connection own = store.broker.connect(
                 Connects.request(connect(), artemis.connection.getRemoteAddress(), artemis.allowsTakeovers()), this);
+        connection = own;
+        artemis.onKeepAliveTimeout(() -> own.noteEnd(Cause.KEEP_ALIVE));
         released = ended.thenCompose(over -> own.release());
         store.connectionLogins.note(context().channel(), own.login());
-        then(own.checked(), accepted -> then(ticket.await(Intake.Step.VETTING), unused -> askArtemis(own)));
+        handshake = new Handshake(own, this, this::onItsThread);
+        handshake.start();
     }
 
-    private void askArtemis(Connection own) {
-        then(artemis.objection(own.login(), connect().payload(), speaksMqtt5), objection -> {
-            ticket.leave();
-            if (objection.isPresent()
-                    && (own.login().hasEnded() || store.broker.db().isClosed())) {
-                // Its user has changed or its broker is stopping, which the login module can only answer with a denial.
-                refuse(Refusal.UNAVAILABLE);
-            } else {
-                objection.ifPresentOrElse(this::closeWith, () -> onAccepted(own));
+    private Handshake handshake() {
+        return Objects.requireNonNull(handshake);
+    }
+
+    private <T> CompletableFuture<?> then(CompletableFuture<T> part, Function<T, CompletableFuture<?>> next) {
+        return handshake == null ? new CompletableFuture<>() : handshake.then(part, next);
+    }
+
+    @Override
+    public CompletableFuture<?> vet(Connection own) {
+        return then(
+                ticket.await(Intake.Step.VETTING),
+                place -> then(artemis.objection(own.login(), connect().payload(), speaksMqtt5), objection -> {
+                    ticket.leave();
+                    // Its user may have changed or its broker be stopping, which the login module can only answer with
+                    // a denial.
+                    boolean isInDoubt =
+                            own.login().hasEnded() || store.broker.db().isClosed();
+                    objection.ifPresent(
+                            answer -> closeWith(isInDoubt ? Refusal.UNAVAILABLE.answer(speaksMqtt5) : answer));
+                    return DONE;
+                }));
+    }
+
+    @Override
+    public CompletableFuture<?> catchUp(Connection own) {
+        login = own.login();
+        CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : DONE;
+        CompletableFuture<?> watched = Connects.hasDelayedWill(connect()) ? store.wills.expectOne() : DONE;
+        return held.catchUp().thenCompose(unused -> dated).thenCompose(unused -> watched);
+    }
+
+    @Override
+    public CompletableFuture<?> awaitLocalOwner(Connection own) {
+        if (sessionLasts && !held.isEmpty() && ids.isOvertaken(clientId(), this)) {
+            // Its link has died with no close, and the device has repeated these packets on its next one.
+            var unusedClose = context().channel().close();
+            handshake().onGone();
+            return DONE;
+        }
+        LocalIds.Place owner = ids.latest(clientId())
+                .filter(local -> !artemis.allowsTakeovers()
+                        || !claimant().mayDisplace(local.holder().claimant()))
+                .orElse(null);
+        if (owner != null && owner.holder().isOpen()) {
+            throw new Denied(Denied.Reason.ID_IN_USE, "another connection has the client ID on this broker");
+        }
+        return owner == null ? DONE : owner.released();
+    }
+
+    @Override
+    public CompletableFuture<?> settleSession(Connection own) {
+        Optional<CompletableFuture<?>> turn = ids.queue(clientId(), this, own.admittedAt(), ended, released);
+        if (turn.isEmpty()) {
+            handshake().onLost(Why.DISPLACED);
+            return DONE;
+        }
+        return then(turn.get(), unused -> obeyVerdict(own.session()));
+    }
+
+    private CompletableFuture<?> obeyVerdict(SessionClaim claim) {
+        SessionStamps stamps = store.auditor.stamps();
+        SessionClaim.Verdict verdict = claim.judge(stamps.of(clientId()), List.of());
+        String clientId = clientId();
+        Fate fate = store.shelf.fateOf(
+                clientId, verdict.fate(), connect().variableHeader().isCleanSession());
+        replaced = fate == Fate.OUTDATED ? clientId : null;
+        return then(prepareSession(fate), prepared -> artemis.awaiting(store.stamp(clientId, verdict.newStamp())));
+    }
+
+    @Override
+    public CompletableFuture<?> recordSession(Connection own) {
+        return then(store.recordClaim(clientId(), own.session(), artemis.aliases()), recorded -> {
+            Receipts receipts = own.session().receipts();
+            boolean isRestored = own.session().isFromBeforeARestore();
+            if (Connects.sessionGoesOn(connect())
+                    || isRestored
+                    || !receipts.text().isEmpty()) {
+                LocalReceipts local = LocalReceipts.attach(context().channel(), store.server, clientId(), isRestored);
+                if (artemis.wouldResume(connect())) {
+                    local.resume(receipts);
+                }
+                repeats = new Repeats(receipts, local);
             }
+            return DONE;
         });
     }
 
-    private void onAccepted(Connection own) {
-        login = own.login();
-        CompletableFuture<?> dated = held.hasSentAhead() ? own.noteOwner() : NOW;
-        CompletableFuture<?> watched = Connects.hasDelayedWill(connect()) ? store.wills.expectOne() : NOW;
-        then(held.catchUp().thenCompose(unused -> dated).thenCompose(unused -> watched), unused -> askForId(own));
+    @Override
+    public CompletableFuture<?> awaitRoom() {
+        return then(held.turnToReplay(), mayReplay -> ticket.await(Intake.Step.SESSION));
     }
 
-    private void askForId(Connection own) {
-        Optional<LocalIds.Place> owner = ids.latest(clientId())
-                .filter(local -> !artemis.allowsTakeovers()
-                        || !claimant().mayDisplace(local.holder().claimant()));
-        if (closed) {
-            then(store.isFree(clientId()), this::deliverWithoutAdmission);
-        } else if (sessionLasts && !held.isEmpty() && ids.isOvertaken(clientId(), this)) {
-            // Its link has died with no close, and the device has repeated these packets on its next one.
-            var unusedClose = context().channel().close();
-            deliverWithoutAdmission(false);
-        } else if (owner.isEmpty()) {
-            admit(own);
-        } else if (owner.get().holder().isOpen()) {
-            refuse(Refusal.BAD_ID);
-        } else {
-            then(owner.get().released(), unused -> admit(own));
-        }
-    }
-
-    private void admit(Connection own) {
-        then(
-                own.takeId(),
-                taken -> ids.queue(clientId(), this, own.admittedAt(), ended, released)
-                        .ifPresentOrElse(
-                                turn -> then(turn, unused -> settleSession(own.session())),
-                                () -> refuse(Refusal.UNAVAILABLE)));
-    }
-
-    private void settleSession(SessionClaim claim) {
-        SessionStamps stamps = store.auditor.stamps();
-        SessionClaim.Verdict verdict = claim.judge(stamps.of(clientId()), List.of());
-        then(
-                prepareSession(verdict.isStale(), claim.hasBeenElsewhere()),
-                prepared -> then(
-                        artemis.stampSession(stamps, clientId(), verdict.newStamp()),
-                        stamped -> passOnAfter(store.recordClaim(clientId(), claim, artemis.aliases()))));
-    }
-
-    private void deliverWithoutAdmission(boolean idIsFree) {
+    @Override
+    public CompletableFuture<?> prepareDelivery(boolean isRefused) {
         onlyDelivers = true;
+        return isRefused || ids.isOvertaken(clientId(), this)
+                ? prepareDeliveryAs(false)
+                : then(store.isFree(clientId()), this::prepareDeliveryAs);
+    }
+
+    private CompletableFuture<?> prepareDeliveryAs(boolean itself) {
         String clientId = clientId();
-        Optional<CompletableFuture<?>> turn = idIsFree && !ids.isOvertaken(clientId, this) && mayUseSession()
+        Optional<CompletableFuture<?>> turn = itself && !ids.isOvertaken(clientId, this) && mayUseSession()
                 ? ids.queue(clientId, this, Version.ZERO, ended, ended)
                 : Optional.empty();
         if (turn.isEmpty()) {
@@ -265,26 +369,20 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             artemis.makeRoomBeside();
             idIsMadeUp = true;
         }
-        then(turn.orElse(NOW), unused -> passOnAfter(prepareSession(false, false)));
+        return then(turn.orElse(DONE), unused -> then(prepareSession(Fate.CURRENT), prepared -> awaitRoom()));
     }
 
     private boolean mayUseSession() {
         return SessionClaim.isOpenTo(claimant(), store.auditor.stamps().of(clientId()));
     }
 
-    private CompletableFuture<?> prepareSession(boolean isStale, boolean hasBeenElsewhere) {
-        return artemis.prepareSession(clientId(), Objects.requireNonNull(login), isStale, hasBeenElsewhere);
+    private CompletableFuture<?> prepareSession(Fate fate) {
+        return artemis.awaiting(store.shelf.prepare(clientId(), Objects.requireNonNull(login), fate));
     }
 
-    private void passOnAfter(CompletableFuture<?> sessionIsSettled) {
-        then(sessionIsSettled, settled -> then(held.turnToReplay(), mayReplay -> awaitSession()));
-    }
-
-    private void awaitSession() {
-        then(ticket.await(Intake.Step.SESSION), place -> passOn());
-    }
-
-    private void passOn() {
+    @Override
+    public void accept() {
+        handshake = null;
         state = State.CONNECTING;
         boolean goesOn = Connects.sessionGoesOn(connect());
         boolean isCutShort = onlyDelivers && goesOn && !artemis.wouldResume(connect());
@@ -307,6 +405,11 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     @Override
     public void write(ChannelHandlerContext unused, Object packet, ChannelPromise promise) {
+        Optional.ofNullable(repeats).ifPresent(known -> known.onWrite(packet));
+        if (packet instanceof MqttSubAckMessage) {
+            // A forbidden subscription closes nothing.
+            artemisCause = Cause.BY_BROKER;
+        }
         // Artemis has just accepted this login. If its second thought lasts, the next CONNECT hears so.
         boolean isSecondThought = state == State.CONNECTING && Refusal.deniesLogin(packet);
         var unusedWrite = context()
@@ -317,6 +420,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                         promise);
         if (state == State.CONNECTING && packet instanceof MqttConnAckMessage) {
             state = State.OPEN;
+            Optional.ofNullable(earlyAnswers).ifPresent(answers -> answers.forEach(this::answerRepeat));
+            earlyAnswers = null;
             ticket.leave();
             if (loss != null) {
                 onClose(loss);
@@ -327,7 +432,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     /** From any thread. */
     @Override
     public void onClose(Why why) {
-        onItsThread(why == Why.USER ? this::onRevoked : () -> lose(why));
+        onItsThread(() -> lose(why));
     }
 
     @Override
@@ -345,8 +450,14 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private void lose(Why why) {
         loss = why;
-        if (state == State.ADMITTING && !onlyDelivers) {
-            refuse(Refusal.UNAVAILABLE);
+        if (why == Why.DISPLACED) {
+            noteEnd(Cause.DISPLACED);
+        }
+        if (handshake != null) {
+            handshake.onLost(why);
+        } else if (why == Why.USER) {
+            held.discard();
+            disconnect(NOT_AUTHORIZED);
         } else if (state == State.OPEN) {
             disconnect(
                     switch (why) {
@@ -354,16 +465,6 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                         case KICKED -> ADMINISTRATIVE_ACTION;
                         default -> SERVER_SHUTTING_DOWN;
                     });
-        }
-    }
-
-    /** A client that has no CONNACK yet is told to try again, since its user may have lost only a role. */
-    private void onRevoked() {
-        held.discard();
-        if (state == State.ADMITTING) {
-            closeWith(Refusal.UNAVAILABLE.answer(speaksMqtt5));
-        } else {
-            disconnect(NOT_AUTHORIZED);
         }
     }
 
@@ -385,22 +486,17 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 .thenApply(caughtUp -> isOpen());
     }
 
-    private void refuseFor(Throwable error) {
-        Refusal why = Refusal.of(error);
-        if (why == Refusal.UNAVAILABLE) {
-            store.broker.noteUnavailable(error);
+    @Override
+    public void refuse(Throwable cause) {
+        handshake = null;
+        if (state == State.ADMITTING) {
+            held.discard();
+            refuse(Refusal.of(cause));
         }
-        refuse(why);
     }
 
-    /** A rightful client that has left would never hear of a refusal, so its packets are delivered all the same. */
     private void refuse(Refusal why) {
-        boolean hasLeft = closed || held.hasDisconnect();
-        if (hasLeft && login != null) {
-            deliverWithoutAdmission(false);
-        } else {
-            closeWith(why.answer(speaksMqtt5));
-        }
+        closeWith(why.answer(speaksMqtt5));
     }
 
     /** It does not wait for a client that has stopped reading. */
@@ -410,11 +506,21 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     }
 
     private void close() {
+        if (!closed) {
+            noteEnd(artemisCause);
+        }
         if (closed && !replays) {
             end();
         } else if (state != State.OVER) {
-            state = State.CLOSING;
+            moveOnTo(State.CLOSING);
             var unused = context().channel().close();
+        }
+    }
+
+    private void moveOnTo(State next) {
+        state = next;
+        if (handshake != null) {
+            handshake.abandon();
         }
     }
 
@@ -427,7 +533,10 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     @Override
     public void channelInactive(ChannelHandlerContext unused) {
         closed = true;
-        if (replays || (state == State.ADMITTING && !held.isEmpty())) {
+        if (handshake != null && !held.isEmpty()) {
+            handshake.onGone();
+            endWithTheThread();
+        } else if (replays) {
             endWithTheThread();
         } else {
             end();
@@ -446,12 +555,29 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private void end() {
         if (state != State.OVER) {
-            state = State.OVER;
+            moveOnTo(State.OVER);
             held.discard();
-            var unused = artemis.hangUp(failure).whenComplete((done, error) -> {
-                ticket.leave();
-                ended.complete(true);
-            });
+            var unused = artemis.hangUp(failure)
+                    .handle((done, error) -> true)
+                    .thenCompose(done -> settleReceipts())
+                    .thenCompose(done -> withdrawOffers())
+                    .whenComplete((done, error) -> {
+                        ticket.leave();
+                        ended.complete(true);
+                    });
         }
+    }
+
+    private CompletableFuture<?> settleReceipts() {
+        Repeats known = repeats;
+        return known == null || !known.awaitsAnswers()
+                ? DONE
+                : artemis.stored()
+                        .thenAccept(
+                                isStored -> known.settle(number -> isStored && artemis.hasAccepted(sessionId, number)));
+    }
+
+    private CompletableFuture<?> withdrawOffers() {
+        return replaced == null ? DONE : store.retired.withdraw(replaced);
     }
 }

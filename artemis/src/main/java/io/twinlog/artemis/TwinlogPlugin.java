@@ -99,6 +99,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
 
             @Override
+            public void deActivate() {
+                Optional.ofNullable(store).ifPresent(Store::onInactive);
+            }
+
+            @Override
             public void stop(ActiveMQServer stopping) {
                 close();
             }
@@ -112,7 +117,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         // A broker that was never started calls itself active.
         Optional.ofNullable(store)
                 .filter(open -> server.isStarted() && server.isActive())
-                .ifPresent(Store::onActive);
+                .ifPresent(open -> {
+                    open.onActive();
+                    open.onLateStart();
+                });
     }
 
     private synchronized void start(ActiveMQServer server) {
@@ -125,6 +133,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void unregistered(ActiveMQServer server) {
+        Optional.ofNullable(store).ifPresent(Store::onInactive);
         close();
     }
 
@@ -221,7 +230,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void afterCreateConsumer(ServerConsumer consumer) throws ActiveMQException {
-        Optional.ofNullable(store).ifPresent(open -> open.sessions.onNewConsumer(consumer));
+        Store open = store;
+        if (open != null) {
+            open.sessions.onNewConsumer(consumer);
+            open.shelf.onConsumer(consumer);
+        }
         withQueues(queues -> queues.onNewConsumer(consumer));
     }
 
@@ -243,6 +256,23 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             ServerSession session, Transaction transaction, Message message, boolean direct, boolean noAutoCreateQueue)
             throws ActiveMQException {
         withQueues(queues -> queues.traffic.beforeSend());
+    }
+
+    @Override
+    public void afterSend(
+            ServerSession session,
+            Transaction transaction,
+            Message message,
+            boolean direct,
+            boolean noAutoCreateQueue,
+            RoutingStatus result) {
+        Store open = store;
+        if (open != null) {
+            open.retired.gates.afterSend(message);
+        }
+        if (transaction != null) {
+            LocalReceipts.afterSend(session, transaction);
+        }
     }
 
     @Override
@@ -335,6 +365,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         Store open = store;
         if (open != null) {
             open.subscriptions.beforeDestroy(queue.getName());
+            open.retired.beforeDestroy(queue);
         }
         withQueues(queues -> queues.beforeDestroy(queue, session));
     }
@@ -347,7 +378,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             boolean checkConsumerCount,
             boolean removeConsumers,
             boolean autoDeleteAddress) {
-        Optional.ofNullable(store).ifPresent(open -> open.subscriptions.afterDestroy(queue.getName()));
+        Store open = store;
+        if (open != null) {
+            open.subscriptions.afterDestroy(queue.getName());
+            open.retired.gates.afterDestroy(queue);
+        }
     }
 
     /** Those of the running plugins whose tables have the same name in another cluster. */

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
@@ -29,6 +30,7 @@ import java.util.Optional;
 final class BareClient implements AutoCloseable {
     private final EmbeddedChannel codec = new EmbeddedChannel(MqttEncoder.INSTANCE, new MqttDecoder());
     private final Socket socket;
+    private boolean hasSession;
 
     BareClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -80,34 +82,47 @@ final class BareClient implements AutoCloseable {
 
     /** Empty if the connection closes first. */
     Optional<MqttMessage> next(MqttMessageType type) throws IOException {
-        byte[] buffer = new byte[4096];
-        while (true) {
+        do {
             for (MqttMessage packet; (packet = codec.readInbound()) != null; ) {
                 if (packet.fixedHeader().messageType() == type) {
                     return Optional.of(packet);
                 }
             }
-            try {
-                int length = socket.getInputStream().read(buffer);
-                if (length < 0) {
-                    return Optional.empty();
-                }
+        } while (readMore());
+        return Optional.empty();
+    }
+
+    /** Unlike {@link #next}, it passes over no packet. */
+    void await(MqttMessageType type) throws IOException {
+        while (codec.inboundMessages().stream()
+                .noneMatch(packet -> ((MqttMessage) packet).fixedHeader().messageType() == type)) {
+            assertThat(readMore()).as("whether the connection is open").isTrue();
+        }
+    }
+
+    private boolean readMore() throws IOException {
+        byte[] buffer = new byte[4096];
+        try {
+            int length = socket.getInputStream().read(buffer);
+            if (length > 0) {
                 codec.writeInbound(Unpooled.copiedBuffer(buffer, 0, length));
-            } catch (SocketException reset) {
-                return Optional.empty();
             }
+            return length >= 0;
+        } catch (SocketException reset) {
+            return false;
         }
     }
 
     /** The CONNACK's code, or -1 if the connection closes with none. */
     int answer() throws IOException {
-        return next(MqttMessageType.CONNACK)
-                .map(packet -> ((MqttConnAckMessage) packet)
-                                .variableHeader()
-                                .connectReturnCode()
-                                .byteValue()
-                        & 0xFF)
-                .orElse(-1);
+        var header = next(MqttMessageType.CONNACK).map(packet -> ((MqttConnAckMessage) packet).variableHeader());
+        hasSession = header.filter(MqttConnAckVariableHeader::isSessionPresent).isPresent();
+        return header.map(its -> its.connectReturnCode().byteValue() & 0xFF).orElse(-1);
+    }
+
+    /** As its CONNACK said. */
+    boolean hasSession() {
+        return hasSession;
     }
 
     boolean subscribe(String topic) throws IOException {

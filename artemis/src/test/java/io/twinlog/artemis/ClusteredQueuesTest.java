@@ -5,11 +5,11 @@ import static io.twinlog.artemis.Fleet.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.artemis.Fleet.Artemis;
-import io.twinlog.bugs.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.ActiveMQNotConnectedException;
 import org.apache.activemq.artemis.api.core.ActiveMQSecurityException;
@@ -154,43 +154,211 @@ class ClusteredQueuesTest {
 
     @Test
     void aNewSubscriptionGetsNothingThatEnteredABridgeAfterTheDeletion() throws Exception {
-        assertThat(firstAfterAWaitInABridge("late", false)).isEqualTo("new");
+        assertThat(firstAfterAWaitInABridge("late", (name, topic) -> {}, (name, topic) -> {
+                    awaitChanges(west);
+                    send(east, topic, "between");
+                }))
+                .isEqualTo("new");
         await(() -> west.server().locateQueue("$twinlog-deleted.app.late").getMessageCount() == 2);
     }
 
     @Test
-    @KnownBug(journal = "a-bridge-keeps-a-deleted-backlog", failsWith = "the successor's first message")
     void aNewSubscriptionGetsNothingThatWasInABridgeAtTheDeletion() throws Exception {
-        assertThat(firstAfterAWaitInABridge("early", true))
+        assertThat(firstAfterAWaitInABridge("early", (name, topic) -> {
+                    consumeOnWest(name, () -> {
+                        awaitChanges(west);
+                        send(east, topic, "before");
+                    });
+                }))
+                .isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted.app.early").getMessageCount() == 2);
+    }
+
+    @Test
+    void norWhatACopyHadPassedOnToThatBridge() throws Exception {
+        assertThat(firstAfterAWaitInABridge("passed", (name, topic) -> {
+                    send(east, topic, "before");
+                    consumeOnWest(
+                            name,
+                            () -> await(() -> east.server().locateQueue(name).getMessageCount() == 0));
+                }))
+                .isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted.app.passed").getMessageCount() == 2);
+    }
+
+    @Test
+    void norWhatWasRoutedJustAsANewConsumerWasHeardOf() throws Exception {
+        assertThat(firstAfterAWaitInABridge(
+                        "prompt",
+                        (name, topic) -> consumeOnWest(name, () -> send(east, topic, "before")),
+                        (name, topic) -> awaitChanges(west)))
+                .isEqualTo("new");
+    }
+
+    @Test
+    void norWhatWasRoutedBetweenNewsOfAConsumerAndTheNextRead() throws Exception {
+        assertThat(firstAfterAWaitInABridge("doubted", (name, topic) -> {
+                    sendInDoubt(name, topic, () -> fleet.cluster.resume("n1"));
+                    awaitChanges(west);
+                }))
+                .isEqualTo("new");
+        await(() -> west.server().locateQueue("$twinlog-deleted.app.doubted").getMessageCount() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorGetsWhatWasRoutedForItInDoubt(boolean afterARestart) throws Exception {
+        String name = "app.owed." + afterARestart;
+        String topic = "jobs.owed." + afterARestart;
+        QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
+        ClientSession subscriber = fleet.session(west, "office").start();
+        share(subscriber, subscription);
+        send(west, topic, "old");
+        Fleet.delete(fleet.session(east, "office"), name);
+        share(subscriber, subscription);
+        awaitChanges(west);
+        outgoingQueue().pause();
+        if (afterARestart) {
+            sendInDoubt(name, topic, () -> fleet.stopAndEndOutage(east));
+            east.server().start();
+        } else {
+            sendInDoubt(name, topic, () -> fleet.cluster.resume("n1"));
+            awaitChanges(west);
+            outgoingQueue().resume();
+        }
+
+        assertThat(take(subscriber.createConsumer(name))).isEqualTo("before");
+    }
+
+    @Test
+    void aSuccessorGetsNothingFromABrokerThatMadeNoReadBeforeIt() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.unread").setAddress("jobs.unread");
+        ClientSession subscriber = fleet.session(west, "office").start();
+        share(subscriber, subscription);
+        send(west, "jobs.unread", "old");
+        awaitChanges(west);
+        outgoingQueue().pause();
+        long began = System.nanoTime();
+        sendInDoubt("app.unread", "jobs.unread", () -> fleet.stopAndEndOutage(east));
+        awaitTheAllowanceForDrift(began);
+        Artemis outsider = fleet.startBroker("outside");
+        await(() -> outsider.queuesKnownAs("app.unread") == 1);
+        ClientSession operator = fleet.session(outsider, "office");
+        Fleet.delete(operator, "app.unread");
+        patiently(() -> Fleet.declare(operator, subscription));
+        await(() -> west.queuesKnownAs("$twinlog-deleted.app.unread") == 1);
+        outsider.server().stop();
+        east.server().start();
+        await(() -> outgoingQueue().getMessageCount() == 0);
+        send(west, "jobs.unread", "new");
+
+        assertThat(take(subscriber.createConsumer("app.unread")))
                 .as("the successor's first message")
                 .isEqualTo("new");
     }
 
-    private static String firstAfterAWaitInABridge(String word, boolean isBeforeTheDeletion) throws Exception {
+    /** East's last reading of the cluster's time may be from some seconds before the outage. */
+    private static void awaitTheAllowanceForDrift(long outageBegan) {
+        long now = System.nanoTime();
+        long end = now + (now - outageBegan) / 10 + TimeUnit.SECONDS.toNanos(1);
+        await(() -> System.nanoTime() - end > 0);
+    }
+
+    /** East hears of a consumer in an outage, and sends it a message. */
+    private static void sendInDoubt(String name, String topic, BrokerTask endTheOutage) throws Exception {
+        ClientSession sender = fleet.session(east, "office");
+        consumeOnWest(name, () -> {
+            ClientSession second = fleet.session(west, "office");
+            fleet.cluster.pause("n1");
+            try (second) {
+                second.createConsumer(name);
+                await(() -> consumersBeyond(east, name) == 2);
+                send(sender, topic, "before");
+            } finally {
+                endTheOutage.run();
+            }
+        });
+    }
+
+    @Test
+    void aBrokerThatWasDownGivesASuccessorOnlyItsOwnMessages() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.down").setAddress("jobs.down");
+        ClientSession subscriber = fleet.session(east, "office").start();
+        share(subscriber, subscription);
+        Queue bridge = outgoingQueue();
+        bridge.pause();
+        consumeOnWest("app.down", () -> {
+            awaitChanges(west);
+            send(east, "jobs.down", "before");
+        });
+        west.server().stop();
+        Fleet.delete(subscriber, "app.down");
+        patiently(() -> Fleet.declare(subscriber, subscription));
+        bridge.resume();
+        // West gets the message before it can read of the successor.
+        fleet.cluster.pause("n1");
+        try {
+            west.server().start();
+            await(() -> west.server().locateQueue("app.down").getMessageCount() == 1);
+        } finally {
+            fleet.cluster.resume("n1");
+        }
+        awaitWest();
+        send(west, "jobs.down", "new");
+        assertThat(take(subscriber.createConsumer("app.down"))).isEqualTo("new");
+    }
+
+    @Test
+    void aSuccessorGetsWhatWaitedInABridgeForIt() throws Exception {
+        QueueConfiguration subscription = QueueConfiguration.of("app.heir").setAddress("jobs.heir");
+        ClientSession operator = fleet.session(east, "office");
+        share(operator, subscription);
+        send(west, "jobs.heir", "old");
+        Fleet.delete(operator, "app.heir");
+        share(operator, subscription);
+        ClientConsumer heir = fleet.session(west, "office").start().createConsumer("app.heir");
+        await(() -> consumersBeyond(east, "app.heir") == 1);
+        awaitChanges(west);
+        send(east, "jobs.heir", "new");
+        assertThat(take(heir)).isEqualTo("new");
+    }
+
+    private static void consumeOnWest(String name, BrokerTask meanwhile) throws Exception {
+        try (ClientSession former = fleet.session(west, "office")) {
+            former.createConsumer(name);
+            await(() -> consumersBeyond(east, name) == 1);
+            meanwhile.run();
+        }
+    }
+
+    private static Queue outgoingQueue() {
+        return east.server()
+                .locateQueue(east.server().getInternalNamingPrefix() + "sf.pair."
+                        + west.server().getNodeID());
+    }
+
+    private interface Traffic {
+        void run(String name, String topic) throws Exception;
+    }
+
+    private static String firstAfterAWaitInABridge(String word, Traffic beforeTheDeletion) throws Exception {
+        return firstAfterAWaitInABridge(word, beforeTheDeletion, (name, topic) -> {});
+    }
+
+    private static String firstAfterAWaitInABridge(String word, Traffic beforeTheDeletion, Traffic afterIt)
+            throws Exception {
         String name = "app." + word;
         String topic = "jobs." + word;
         QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
         ClientSession subscriber = fleet.session(east, "office").start();
         share(subscriber, subscription);
         send(west, topic, "old");
-        Queue bridge = east.server()
-                .getClusterManager()
-                .getClusterConnection("pair")
-                .getBridges()[0]
-                .getQueue();
+        awaitChanges(west);
+        Queue bridge = outgoingQueue();
         bridge.pause();
-        if (isBeforeTheDeletion) {
-            try (ClientSession former = fleet.session(west, "office")) {
-                former.createConsumer(name);
-                await(() -> consumersBeyond(east, name) == 1);
-                send(east, topic, "before");
-            }
-        }
+        beforeTheDeletion.run(name, topic);
         Fleet.delete(subscriber, name);
-        if (!isBeforeTheDeletion) {
-            awaitChanges(west);
-            send(east, topic, "between");
-        }
+        afterIt.run(name, topic);
         share(subscriber, subscription);
 
         bridge.resume();

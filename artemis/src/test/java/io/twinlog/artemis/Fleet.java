@@ -12,10 +12,12 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.Folders;
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,22 +95,37 @@ final class Fleet {
 
     /** Two that form a cluster of Artemis's own. */
     List<Artemis> startPair(String first, String second) throws Exception {
-        int port = FreePorts.find(2);
-        return List.of(
-                start(first, Fleet::plainSecurity, port, joining(port, port + 1)),
-                start(second, Fleet::plainSecurity, port + 1, joining(port + 1, port)));
+        return startChain(first, second);
     }
 
-    private static Configuration joining(int port, int peer) throws Exception {
-        return new ConfigurationImpl()
+    /** A cluster in which each has bridges only to its neighbors. */
+    List<Artemis> startChain(String... names) throws Exception {
+        int first = FreePorts.find(names.length);
+        List<Artemis> chain = new ArrayList<>();
+        for (int i = 0; i < names.length; i++) {
+            chain.add(start(names[i], Fleet::plainSecurity, first + i, joining(first + i, first, names.length)));
+        }
+        return chain;
+    }
+
+    private static Configuration joining(int port, int first, int count) throws Exception {
+        Configuration configuration = new ConfigurationImpl()
                 .setClusterUser("brokers")
                 .setClusterPassword("key")
-                .addConnectorConfiguration("own", "tcp://127.0.0.1:" + port)
-                .addConnectorConfiguration("peer", "tcp://127.0.0.1:" + peer)
-                .addClusterConfiguration(new ClusterConnectionConfiguration()
-                        .setName("pair")
-                        .setConnectorName("own")
-                        .setStaticConnectors(List.of("peer")));
+                .addConnectorConfiguration("own", "tcp://127.0.0.1:" + port);
+        List<String> peers = new ArrayList<>();
+        for (int peer : List.of(port - 1, port + 1)) {
+            if (peer >= first && peer < first + count) {
+                configuration.addConnectorConfiguration("peer" + peer, "tcp://127.0.0.1:" + peer);
+                peers.add("peer" + peer);
+            }
+        }
+        return configuration.addClusterConfiguration(new ClusterConnectionConfiguration()
+                .setName("pair")
+                .setConnectorName("own")
+                .setMaxHops(count - 1)
+                .setAllowDirectConnectionsOnly(count > 2)
+                .setStaticConnectors(peers));
     }
 
     Artemis startBroker(String name, Function<SecurityConfiguration, ActiveMQJAASSecurityManager> security)
@@ -136,14 +153,7 @@ final class Fleet {
                 "true",
                 "queues",
                 "jobs/#"));
-        configuration
-                .setName(name)
-                .setJMXManagementEnabled(false)
-                .setJournalType(JournalType.NIO)
-                .setJournalFileSize(1 << 20)
-                .setMaxDiskUsage(-1)
-                .addAcceptorConfiguration("all", "tcp://127.0.0.1:" + port);
-        configuration.setBrokerInstance(folder.resolve(name).toFile());
+        place(configuration, name, port);
         configuration.putSecurityRoles(
                 "#",
                 Set.of(new Role("devices", true, true, true, true, true, true, true, true, true, true, false, false)));
@@ -165,6 +175,41 @@ final class Fleet {
         opened.add(0, server::stop);
         server.start();
         return new Artemis(server, port);
+    }
+
+    private Configuration place(Configuration configuration, String name, int port) throws Exception {
+        configuration.setBrokerInstance(folder.resolve(name).toFile());
+        return configuration
+                .setName(name)
+                .setJMXManagementEnabled(false)
+                .setJournalType(JournalType.NIO)
+                .setJournalFileSize(1 << 20)
+                .setMaxDiskUsage(-1)
+                .addAcceptorConfiguration("all", "tcp://127.0.0.1:" + port);
+    }
+
+    /** Stops a broker, and leaves its files as a kill would have. */
+    void crash(Artemis broker) throws Exception {
+        Path files = folder.resolve(broker.server.getConfiguration().getName());
+        Path image = folder.resolve("image");
+        try (Stream<Path> all = Files.walk(files)) {
+            for (Path file : all.toList()) {
+                Files.copy(file, image.resolve(files.relativize(file)));
+            }
+        }
+        broker.server.stop();
+        Folders.delete(files);
+        Files.move(image, files);
+    }
+
+    /** On the journal and the port of one that has stopped. It lets everybody in. */
+    ActiveMQServer startWithoutThePlugin(Artemis stopped) throws Exception {
+        ActiveMQServer server = ActiveMQServers.newActiveMQServer(
+                place(new ConfigurationImpl(), stopped.server.getConfiguration().getName(), stopped.port)
+                        .setSecurityEnabled(false),
+                true);
+        server.start();
+        return server;
     }
 
     void addUser(String name, String... topics) {

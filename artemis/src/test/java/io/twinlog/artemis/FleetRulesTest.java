@@ -430,7 +430,8 @@ class FleetRulesTest {
         old.client.disconnect();
         device(west, id, "office", false).client.disconnect();
         Device back = device(east, id, "office", false);
-        assertThat(back.hadASession).as("after a move with no clean start").isTrue();
+        assertThat(back.hadASession).as("after a move with no clean start").isFalse();
+        back.subscribe(id + "/old");
         back.client.disconnect();
         device(east, "writer", "office", true).publish(id + "/old", "queued");
 

@@ -13,12 +13,12 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttTopicSubscription;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Logins;
 import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +29,7 @@ import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.postoffice.Binding;
 import org.apache.activemq.artemis.core.postoffice.QueueBinding;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.SubscriptionItem;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.settings.impl.AddressSettings;
 import org.junit.jupiter.api.AfterAll;
@@ -173,6 +174,58 @@ class StoredSessionsTest {
 
         assertThat(own).extracting(Queue::getConsumerCount).containsExactlyInAnyOrder(1, 2);
         alone.server().stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"twin", "colleague"})
+    void aStoredSessionThatSharesAQueueWithAGroupGetsItsOwnAtTheStart(String member) throws Exception {
+        String group = "$share/twin/bills";
+        Fleet.Artemis old = fleet.startBroker("beside-" + member);
+        try (BareClient twin =
+                BareClient.admitted(old.port(), as("twin").cleanSession(true).build())) {
+            assertThat(twin.isLive()).isTrue();
+        }
+        BareClient.admitted(old.port(), as("twin").build()).close();
+        awaitAbsence("twin");
+        try (BareClient device = BareClient.admitted(old.port(), as(member).build())) {
+            assertThat(device.subscribe(group)).isTrue();
+        }
+        awaitAbsence(member);
+        // As Artemis alone stores it, or a plugin of 0.6.0.
+        StoredSession twin = StoredSession.of(old.server(), "twin").orElseThrow();
+        twin.state()
+                .addSubscription(SubscriptionItem.of(new MqttTopicSubscription("bills", MqttQoS.AT_MOST_ONCE), null));
+        twin.manager().storeDurableState(twin.state());
+        assertThat(fleet.device(old, "biller", "office").publish("bills", "old"))
+                .isTrue();
+        for (int start = 0; start < 2; start++) {
+            old.server().stop();
+            old.server().start();
+        }
+
+        BareClient worker = fleet.device(old, "worker", "office");
+        worker.send(MqttMessageBuilders.subscribe()
+                .messageId(2)
+                .addSubscription(MqttQoS.AT_MOST_ONCE, group)
+                .build());
+        assertThat(worker.receive()).isEqualTo("old");
+        assertThat(fleet.device(old, "biller", "office").publish("bills", "new"))
+                .isTrue();
+        assertThat(worker.receive()).isEqualTo("new");
+        assertThat(new Permissions(old.server()).queuesOn(SimpleString.of("bills")))
+                .hasSize(2);
+        BareClient back =
+                fleet.opened(BareClient.admitted(old.port(), as("twin").build()));
+        assertThat(List.of(back.receive(), back.receive())).containsExactly("old", "new");
+        back.send(MqttMessageBuilders.unsubscribe()
+                .messageId(3)
+                .addTopicFilter("bills")
+                .build());
+        assertThat(back.next(MqttMessageType.UNSUBACK)).isPresent();
+        assertThat(new Permissions(old.server()).queuesOn(SimpleString.of("bills")))
+                .extracting(queue -> queue.getName().toString())
+                .containsExactly("twin.bills");
+        old.server().stop();
     }
 
     @Test
@@ -360,10 +413,7 @@ class StoredSessionsTest {
 
         east.server().start();
 
-        Fleet.await(() -> east.server()
-                .getStorageManager()
-                .getPersistedKeyValuePairs("twinlog.wills")
-                .isEmpty());
+        awaitNoHeldWills();
         BareClient executor = lasting("executor");
         assertThat(executor.receive()).isEqualTo("departed");
         BareClient latecomer = fleet.device(east, "latecomer", "office");
@@ -374,6 +424,39 @@ class StoredSessionsTest {
                 .addSubscription(MqttQoS.AT_MOST_ONCE, "legacies")
                 .build());
         assertThat(latecomer.receive()).as("the retained message").isEqualTo("departed");
+    }
+
+    @Test
+    void aHeldWillOutlastsANewHashOfItsPasswordAndARestart() throws Exception {
+        sleeper("solicitor", "bequests");
+        fleet.addUser("salted", "#");
+        leaveAWill("rehashed", "bequests", "salted");
+        fleet.cluster.pause("n1");
+        try {
+            StoredSession.of(east.server(), "rehashed").orElseThrow().discard();
+        } finally {
+            fleet.stopAndEndOutage(east);
+        }
+        setPassword("salted", KEY);
+        east.server().start();
+        awaitNoHeldWills();
+
+        assertThat(fleet.device(east, "witness", "office").publish("bequests", "end"))
+                .isTrue();
+        assertThat(lasting("solicitor").receive()).isEqualTo("rehashed");
+    }
+
+    @Test
+    void aWillThatAnEarlierReleaseHeldHasNoSealedPassword() {
+        assertThat(HeldWill.parse("[\"ada\",\"f00d\",\"wills\",\"AA==\"]"))
+                .isEqualTo(new HeldWill("ada", "f00d", "wills", "AA==", null));
+    }
+
+    private static void awaitNoHeldWills() {
+        Fleet.await(() -> east.server()
+                .getStorageManager()
+                .getPersistedKeyValuePairs("twinlog.wills")
+                .isEmpty());
     }
 
     private static void leaveAWill(String clientId, String topic) throws IOException {
@@ -393,29 +476,6 @@ class StoredSessionsTest {
                 .willProperties(anHour(MqttPropertyType.WILL_DELAY_INTERVAL));
         BareClient.admitted(east.port(), connect.build()).close();
         awaitAbsence(clientId);
-    }
-
-    @Test
-    @KnownBug(journal = "qos-2-is-repeated-at-another-broker", failsWith = "the message after the repeat")
-    void aMessageOfQos2ThatIsRepeatedAtAnotherBrokerArrivesOnce() throws Exception {
-        BareClient reader = fleet.device(east, "ledger", "office");
-        assertThat(reader.subscribe("sales")).isTrue();
-        Fleet.await(() -> west.queuesKnownAs("ledger.sales") == 1);
-        var sale = MqttMessageBuilders.publish()
-                .topicName("sales")
-                .qos(MqttQoS.EXACTLY_ONCE)
-                .messageId(7);
-        lasting("till").send(sale.payload(Unpooled.copiedBuffer("sale", UTF_8)).build());
-        assertThat(reader.receive()).isEqualTo("sale");
-
-        BareClient moved =
-                fleet.opened(BareClient.admitted(west.port(), as("till").build()));
-        assertThat(moved.send(sale.payload(Unpooled.copiedBuffer("sale", UTF_8)).build())
-                        .next(MqttMessageType.PUBREC))
-                .isPresent();
-        assertThat(moved.publish("sales", "end")).isTrue();
-
-        assertThat(reader.receive()).as("the message after the repeat").isEqualTo("end");
     }
 
     @ParameterizedTest

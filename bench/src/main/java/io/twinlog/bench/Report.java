@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.load.RateSearch;
+import io.twinlog.bench.load.Strain;
 import io.twinlog.bench.load.Workload;
 import java.util.List;
 import java.util.Map;
@@ -55,21 +56,30 @@ public record Report(
                 .put("wrongAnswers", wrongAnswers)
                 .put("refusals", figures.refusals())
                 .put("seconds", Math.round(figures.seconds() * 100) / 100.0);
-        if (figures.besidePerSecond() > 0) {
-            json.put("diskPerSecond", Math.round(figures.besidePerSecond()))
-                    .put("diskP99Ms", figures.besideP99Ms())
-                    .put("diskMaxGapMs", figures.besideMaxGapMs());
-        }
+        figures.besides()
+                .forEach((kind, flow) -> json.put(kind + "PerSecond", Math.round(flow.perSecond()))
+                        .put(kind + "P50Ms", flow.p50Ms())
+                        .put(kind + "P99Ms", flow.p99Ms())
+                        .put(kind + "MaxGapMs", flow.maxGapMs()));
+        put(json, figures.strain());
         notes.forEach(json::putPOJO);
         for (RateSearch.Run run : searchRuns) {
-            json.withArrayProperty("runs")
+            ObjectNode entry = json.withArrayProperty("runs")
                     .addObject()
                     .put("rate", Math.round(run.figures().rate()))
                     .put("held", run.held())
                     .put("p99Ms", run.figures().p99Ms())
                     .put("worstSecondP99Ms", run.worstSecondP99Ms());
+            put(entry, run.figures().strain());
         }
         return json;
+    }
+
+    private static void put(ObjectNode json, Strain strain) {
+        json.put("lanePercent", Math.round(100 * strain.lane()))
+                .put("clientPercent", Math.round(100 * strain.client()))
+                .put("stealPercent", Math.round(1000 * strain.stolen()) / 10.0)
+                .put("driverFull", strain.driverIsFull());
     }
 
     public String toText() {
@@ -77,10 +87,8 @@ public record Report(
         notes.forEach(
                 (name, value) -> text.append(name).append(' ').append(value).append("   "));
         text.append('\n');
-        if (figures.besidePerSecond() > 0) {
-            text.append("disk and mixed: %,.0f tx/s, p99 %.2f ms%n"
-                    .formatted(figures.besidePerSecond(), figures.besideP99Ms()));
-        }
+        figures.besides().forEach((kind, flow) -> text.append("%s: %s%n".formatted(kind, flow.summary())));
+        text.append(figures.strain().summary()).append('\n');
         return text.append(
                         "%,.0f tx/s; p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; longest gap %.0f ms; %,d failed; %,d wrong answers"
                                 .formatted(

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.bench.claim.Claims;
 import io.twinlog.bench.claim.TwinlogClaims;
 import io.twinlog.bench.load.Figures;
+import io.twinlog.bench.load.Names;
 import io.twinlog.bench.load.Workload;
 import io.twinlog.bench.trial.Recoveries;
 import io.twinlog.bench.trial.Trial;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Options;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
@@ -84,6 +87,9 @@ class RealClusterTest {
     @Test
     void oneNodeRunsEveryFormOfTheBenchmarksInTurn() {
         try (LocalCluster cluster = LocalCluster.up(folder, 1)) {
+            options.expiringRate = 50;
+            options.expiringMs = 300;
+            options.readRate = 50;
             options.freshIds = true;
             options.driftSeconds = 1;
             options.fillerGb = 0.001;
@@ -129,6 +135,36 @@ class RealClusterTest {
             }
             wave.verify();
             assertThat(wave.wrongAnswers().count()).isEqualTo(tables.size());
+        }
+    }
+
+    @Test
+    void aLookUpThatMissesAChangeAndARowThatGoesEarlyAreWrong() {
+        options.users = 1;
+        options.readRate = 50;
+        options.expiringRate = 50;
+        options.expiringMs = 60_000;
+        try (LocalCluster cluster = LocalCluster.up(folder, 1);
+                Wave wave = Wave.load(clientOf(cluster), options, _ -> {});
+                Twinlog db = clientOf(cluster).get().connect()) {
+            assertThat(runBriefly(wave).besides()).containsKeys("disk", "read", "expiring");
+            wave.driver().settle(_ -> {});
+            assertThat(wave.wrongAnswers().examples()).isEmpty();
+            options.diskRate = 0;
+
+            options.readRate = 0;
+            db.reads().list(Scan.of("wave_tickets")).forEach(row -> db.delete("wave_tickets", row.key()));
+            runBriefly(wave);
+            long early = wave.wrongAnswers().count();
+            assertThat(early).isPositive();
+
+            options.readRate = 50;
+            options.expiringRate = 0;
+            Steps rollBack = new Steps();
+            rollBack.update("wave_users", Columns.with("name", Names.name(0)).and("revision", -1));
+            db.run(rollBack);
+            runBriefly(wave);
+            assertThat(wave.wrongAnswers().count()).isEqualTo(early + 50);
         }
     }
 

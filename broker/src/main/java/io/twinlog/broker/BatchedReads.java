@@ -3,26 +3,23 @@ package io.twinlog.broker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Reads rows in batches, and keeps some of them fresh. A name is in one read at a time, so its answers come in the order of its
  * changes, and no versions need comparing. Everything here runs on the given thread.
  */
 final class BatchedReads<K, V> {
-    private static final int BATCH = 64;
+    static final int BATCH = 64;
+
     private static final int ROUND_STEP = 256;
     private static final int MOST_BATCHES = 8;
     private static final long FIRST_PAUSE_MILLIS = 16;
@@ -32,9 +29,9 @@ final class BatchedReads<K, V> {
     private final BiConsumer<List<K>, List<V>> onAnswer;
     private final Set<K> followed;
     private final TaskThread thread;
-    private final Map<K, CompletableFuture<V>> unsent = new HashMap<>();
-    private final Set<K> urgent = new LinkedHashSet<>();
-    private final Set<K> patient = new LinkedHashSet<>();
+    // The reads that have yet to be sent, in their order. A name is in only one of the two.
+    private final Map<K, CompletableFuture<V>> urgent = new LinkedHashMap<>();
+    private final Map<K, CompletableFuture<V>> patient = new LinkedHashMap<>();
     private final Set<K> inFlight = new HashSet<>();
     private Iterator<K> round = Collections.emptyIterator();
     private int batches;
@@ -58,8 +55,12 @@ final class BatchedReads<K, V> {
 
     /** The answer of a read that is sent after this call. */
     CompletableFuture<V> read(K name, boolean isUrgent) {
-        CompletableFuture<V> answer = unsent.computeIfAbsent(name, first -> new CompletableFuture<>());
-        (isUrgent ? urgent : patient).add(name);
+        CompletableFuture<V> answer = urgent.get(name);
+        if (answer == null) {
+            CompletableFuture<V> earlier = isUrgent ? patient.remove(name) : patient.get(name);
+            answer = earlier != null ? earlier : new CompletableFuture<>();
+            (isUrgent ? urgent : patient).put(name, answer);
+        }
         if (!isSendDue) {
             // The tasks that are already waiting may add their names to the batch.
             isSendDue = true;
@@ -76,7 +77,7 @@ final class BatchedReads<K, V> {
 
     /** Whether a read of it has yet to be sent. */
     boolean isDue(K name) {
-        return unsent.containsKey(name);
+        return urgent.containsKey(name) || patient.containsKey(name);
     }
 
     void repeatThoseInFlight() {
@@ -93,7 +94,6 @@ final class BatchedReads<K, V> {
 
     /** Nobody waits for this row any more. */
     void cancel(K name) {
-        unsent.remove(name);
         urgent.remove(name);
         patient.remove(name);
     }
@@ -101,23 +101,29 @@ final class BatchedReads<K, V> {
     private void send() {
         isSendDue = false;
         while (batches < MOST_BATCHES) {
-            List<K> names = Stream.concat(urgent.stream(), patient.stream())
-                    .filter(name -> !inFlight.contains(name))
-                    .distinct()
-                    .limit(BATCH)
-                    .toList();
+            List<K> names = new ArrayList<>();
+            List<CompletableFuture<V>> answers = new ArrayList<>();
+            take(urgent, names, answers);
+            take(patient, names, answers);
             if (names.isEmpty()) {
                 return;
             }
-            send(names);
+            send(names, answers);
         }
     }
 
-    private void send(List<K> names) {
-        List<CompletableFuture<V>> answers = new ArrayList<>();
-        names.forEach(name -> answers.add(Objects.requireNonNull(unsent.get(name))));
-        names.forEach(this::cancel);
-        inFlight.addAll(names);
+    private void take(Map<K, CompletableFuture<V>> unsent, List<K> names, List<CompletableFuture<V>> answers) {
+        for (var reads = unsent.entrySet().iterator(); names.size() < BATCH && reads.hasNext(); ) {
+            Map.Entry<K, CompletableFuture<V>> read = reads.next();
+            if (inFlight.add(read.getKey())) {
+                names.add(read.getKey());
+                answers.add(read.getValue());
+                reads.remove();
+            }
+        }
+    }
+
+    private void send(List<K> names, List<CompletableFuture<V>> answers) {
         batches++;
         var unused = CompletableFuture.completedFuture(names)
                 .thenCompose(table)
@@ -141,9 +147,8 @@ final class BatchedReads<K, V> {
 
     /** A batch that failed keeps its place, so callers may ask again at once. */
     private void endAfterAPause(List<K> names) {
-        long millis = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
+        thread.afterUpTo(Duration.ofMillis(pauseMillis), () -> end(names));
         pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
-        thread.after(Duration.ofMillis(millis), () -> end(names));
     }
 
     private void end(List<K> names) {

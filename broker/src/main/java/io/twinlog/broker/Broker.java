@@ -6,6 +6,7 @@ import io.twinlog.client.Columns;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
 import io.twinlog.registry.Owner;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Broker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
     private static final long WARNING_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(true);
 
     public static final class Builder {
@@ -44,6 +45,7 @@ public final class Broker implements AutoCloseable {
         private Consumer<Set<String>> onNewUsers = users -> {};
         private Login.Kind logins = Login.Kind.PASSWORD;
         private @Nullable Executor loginThread;
+        private Function<Options, Twinlog> connector = Options::connect;
 
         private Builder(String name, List<String> addresses, Function<List<String>, Options> client) {
             this.name = name;
@@ -91,20 +93,38 @@ public final class Broker implements AutoCloseable {
             return this;
         }
 
+        /** Runs the broker and its clients on another clock, network and thread, such as a simulator's. */
+        public Builder driver(Driver driver) {
+            connector = options -> options.connect(driver);
+            return loginsOn(driver::execute);
+        }
+
         /** Returns at once. */
         public Broker open() {
             return new Broker(this);
+        }
+
+        private Twinlog connect(List<String> through) {
+            return connector.apply(client.apply(through));
         }
     }
 
     private final Builder settings;
     private final Addresses addresses;
+    /** That of its first client. */
+    private final Driver driver;
+
     private final Users users;
     private final Policies policies;
+    private final BrokerVersions versions;
     private final Logins logins;
     private final SessionAudit sessionAudit;
     private final UnlistedSessions unlistedSessions;
-    private final Consumer<String> refusals = warningsNowAndThen();
+    private final Handovers handovers;
+    private final Questions questions;
+    private final Consumer<String> refusals;
+    private final Endings endings;
+    private final long startNanos;
     private final AtomicLong turns = new AtomicLong();
     private final AtomicBoolean isMakingTables = new AtomicBoolean();
     /** Replaced when the nodes have become another cluster, as after a restore. */
@@ -128,18 +148,25 @@ public final class Broker implements AutoCloseable {
         this.settings = settings;
         this.addresses = new Addresses(settings.addresses);
         this.firstAddress = settings.addresses.get(0);
-        this.db = settings.client.apply(settings.addresses).connect();
+        this.db = settings.connect(settings.addresses);
+        this.driver = db.threads().driver();
+        this.refusals = warningsNowAndThen();
+        this.endings = new Endings(driver::nanoTime);
+        this.startNanos = driver.nanoTime();
         this.users = new Users(settings.tables, warningsNowAndThen());
         this.policies = new Policies(settings.tables, warningsNowAndThen());
+        this.versions = new BrokerVersions(settings.tables);
         this.sessionAudit = new SessionAudit(this, settings.tables);
         this.unlistedSessions = new UnlistedSessions(settings.tables);
+        this.handovers = new Handovers(this, settings.tables);
+        this.questions = new Questions(this, settings.tables);
         this.logins = new Logins(
                 names -> users.find(db, names),
                 users::latestRead,
                 new PasswordChecks(Logins::newThread),
                 settings.onNewUsers,
                 Logins.Times.withTimeout(db.timeout()),
-                Objects.requireNonNullElseGet(settings.loginThread, Logins::newExecutor));
+                new TaskThread(Objects.requireNonNullElseGet(settings.loginThread, Logins::newExecutor), driver));
         attach();
     }
 
@@ -153,6 +180,32 @@ public final class Broker implements AutoCloseable {
 
     public String name() {
         return settings.name;
+    }
+
+    /** The source of all its time and randomness. */
+    Driver driver() {
+        return driver;
+    }
+
+    private long wallMillis() {
+        return TimeUnit.MICROSECONDS.toMillis(driver.wallMicros());
+    }
+
+    /** Completes after the pause, on a thread that may block. */
+    CompletableFuture<Boolean> after(Duration pause) {
+        CompletableFuture<Boolean> passed = new CompletableFuture<>();
+        driver.execute(
+                () -> driver.scheduleBeyondClose(pause.toNanos(), () -> driver.offload(() -> passed.complete(true))));
+        return passed;
+    }
+
+    private void retryLater(Runnable attempt) {
+        var unused = after(RETRY_PAUSE).thenRun(() -> Callbacks.run(attempt));
+    }
+
+    /** One copy of another broker's name, for all the connections that keep it. */
+    String shared(String brokerName) {
+        return brokerName.equals(settings.name) ? settings.name : brokerName.intern();
     }
 
     long nextTurn() {
@@ -177,12 +230,38 @@ public final class Broker implements AutoCloseable {
         return logins;
     }
 
+    /** It is current once the broker is {@linkplain #readyToResume ready to resume}. */
+    public BrokerVersions versions() {
+        return versions;
+    }
+
+    public Endings endings() {
+        return endings;
+    }
+
+    Duration uptime() {
+        return Duration.ofNanos(driver.nanoTime() - startNanos);
+    }
+
+    /** For a broker that has no {@link Connection}s. The login must have been accepted. */
+    public CompletableFuture<Boolean> isBanned(String clientId, Login login) {
+        return rules.thenApply(known -> known.bans.cover(clientId, login));
+    }
+
     public String tableOfPolicies() {
         return policies.table();
     }
 
     public String tableOfUsers() {
         return users.table();
+    }
+
+    Handovers handovers() {
+        return handovers;
+    }
+
+    Questions questions() {
+        return questions;
     }
 
     UnlistedSessions unlistedSessions() {
@@ -215,16 +294,30 @@ public final class Broker implements AutoCloseable {
     /** The same, for a client that has waited this long already. */
     public CompletableFuture<Connection> admit(Request request, Duration waited, ConnectionListener listener) {
         CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
-        Connection connection = begin(new Connection(
-                this, request, Login.Kind.PASSWORD_ONCE, System.currentTimeMillis(), listener, handedOver));
+        Connection connection =
+                begin(new Connection(this, request, Login.Kind.PASSWORD_ONCE, wallMillis(), listener, handedOver));
         connection.backdate(waited);
-        return handOver(
-                connection,
-                connection
-                        .checked()
-                        .thenCompose(accepted -> connection.takeId())
-                        .thenCompose(taken -> connection.confirmDiscarded(List.of())),
-                handedOver);
+        PlainConnector connector = new PlainConnector(new CompletableFuture<>());
+        new Handshake(connection, connector, Runnable::run).start();
+        return handOver(connection, connector.outcome, handedOver);
+    }
+
+    /** For a broker that has no checks of its own, and keeps no stamps. */
+    private record PlainConnector(CompletableFuture<Boolean> outcome) implements Connector {
+        @Override
+        public CompletableFuture<?> recordSession(Connection connection) {
+            return connection.confirmDiscarded(List.of());
+        }
+
+        @Override
+        public void accept() {
+            outcome.complete(true);
+        }
+
+        @Override
+        public void refuse(Throwable cause) {
+            outcome.completeExceptionally(cause);
+        }
     }
 
     /**
@@ -246,20 +339,21 @@ public final class Broker implements AutoCloseable {
                 begin(new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver));
         return handOver(
                 connection,
-                rules.thenCompose(
-                        known -> connection.accepted().thenCompose(accepted -> connection.resume(earlier, known))),
+                rules.thenCompose(known -> connection
+                        .accepted(known.bans)
+                        .thenCompose(accepted -> logins.checkMissedChanges(connection.login(), earlier))
+                        .thenCompose(accepted -> connection.resume(earlier, known))),
                 handedOver);
     }
 
-    /** Begins an admission whose steps the caller takes. It must {@linkplain Connection#release release} it, whatever comes of them. */
+    /** Begins an admission for a {@link Handshake}, or whose steps the caller takes. {@linkplain Connection#release Release} it, whatever comes of them. */
     public Connection connect(Request request, ConnectionListener listener) {
-        return begin(new Connection(this, request, settings.logins, System.currentTimeMillis(), listener, NOW));
+        return begin(new Connection(this, request, settings.logins, wallMillis(), listener, NOW));
     }
 
     /** Like {@link #connect}, for a broker that has only Twinlog's users, and never asks for {@link Logins#rolesInUse}. */
     public Connection connectKnownUser(Request request, ConnectionListener listener) {
-        return begin(
-                new Connection(this, request, Login.Kind.PASSWORD_ONCE, System.currentTimeMillis(), listener, NOW));
+        return begin(new Connection(this, request, Login.Kind.PASSWORD_ONCE, wallMillis(), listener, NOW));
     }
 
     private Connection begin(Connection connection) {
@@ -270,12 +364,13 @@ public final class Broker implements AutoCloseable {
     private static CompletableFuture<Connection> handOver(
             Connection connection, CompletableFuture<?> steps, CompletableFuture<Boolean> handedOver) {
         CompletableFuture<Connection> outcome = new CompletableFuture<>();
-        var unusedRelease = outcome.whenComplete((admitted, error) -> {
+        Callbacks.when(outcome, (admitted, error) -> {
             if (error != null) {
+                connection.noteFailure(error);
                 var unused = connection.release();
             }
         });
-        var unused = steps.whenComplete((done, error) -> {
+        Callbacks.when(steps, (done, error) -> {
             if (error != null) {
                 outcome.completeExceptionally(TwinlogException.unwrap(error));
             } else if (outcome.complete(connection)) {
@@ -324,6 +419,12 @@ public final class Broker implements AutoCloseable {
         return attachment;
     }
 
+    CompletableFuture<Attachment> attachmentForNewDevices() {
+        return versions.refusalOf("this broker", BrokerVersions.CURRENT)
+                .map(CompletableFuture::<Attachment>failedFuture)
+                .orElse(attachment);
+    }
+
     CompletableFuture<Attachment> eventualAttachment() {
         return eventualAttachment;
     }
@@ -343,16 +444,19 @@ public final class Broker implements AutoCloseable {
         eventualAttachment = eventual;
         rules = NOW.thenCompose(now -> BrokerTables.createBesideTheRegistry(client, tables))
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(withAdvice(error)))
-                .thenCompose(created -> watch(client))
-                .thenCompose(watching -> watching.list().thenApply(listed -> watching));
+                .thenCompose(created -> versions.read(client))
+                .thenCompose(read -> watch(client))
+                .thenCompose(
+                        watching -> watching.list().thenCombine(watching.bans.list(), (kicked, banned) -> watching));
         attachment = rules.thenCompose(watching -> unlistedSessions
                 .read(client)
                 .thenCompose(read -> registry.openAsync())
+                .thenCompose(open -> questions.announce(client, open).thenApply(announced -> open))
                 .thenApply(open -> {
                     Attachment opened = new Attachment(
                             open,
                             new ConnectionCounts(client, open, tables, this::makeTablesAgain),
-                            new Sessions(open, tables, client.clusterId()),
+                            new Sessions(client, open, tables, client.clusterId()),
                             watching);
                     eventual.complete(opened);
                     return opened;
@@ -388,7 +492,10 @@ public final class Broker implements AutoCloseable {
                 news.watch(client, users),
                 news.watch(client, policies),
                 started.watch(),
-                unlistedSessions.watch(client),
+                started.bans.watch(),
+                new Inquiries(client, settings.tables).watch(this),
+                versions.watch(client),
+                questions.watch(client),
                 // No subject is empty, so this one tells only of a drop.
                 new TableWatch(
                         client,
@@ -399,7 +506,9 @@ public final class Broker implements AutoCloseable {
                             var unused =
                                     attachment.thenAccept(open -> open.counts().writeAllAgain());
                         }));
-        return CompletableFuture.allOf(watches.map(TableWatch::start).toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(Stream.concat(watches, unlistedSessions.watches(client))
+                        .map(TableWatch::start)
+                        .toArray(CompletableFuture<?>[]::new))
                 .thenApply(all -> started);
     }
 
@@ -407,7 +516,7 @@ public final class Broker implements AutoCloseable {
     void makeTablesAgain() {
         if (!isMakingTables.getAndSet(true)) {
             var unused = BrokerTables.createOwn(db, settings.tables)
-                    .whenCompleteAsync((made, error) -> isMakingTables.set(false), IN_A_SECOND);
+                    .whenComplete((made, error) -> retryLater(() -> isMakingTables.set(false)));
         }
     }
 
@@ -416,7 +525,7 @@ public final class Broker implements AutoCloseable {
             return;
         }
         String problem = noteProblem(cause);
-        IN_A_SECOND.execute(Rows.is(cause, ErrorCode.INCOMPATIBLE) ? () -> leaveCluster(problem) : this::attach);
+        retryLater(Rows.is(cause, ErrorCode.INCOMPATIBLE) ? () -> leaveCluster(problem) : this::attach);
     }
 
     private String noteProblem(Throwable cause) {
@@ -444,19 +553,19 @@ public final class Broker implements AutoCloseable {
             return;
         }
         try {
-            db = settings.client.apply(addresses.beginningAt(firstAddress)).connect();
+            db = settings.connect(addresses.beginningAt(firstAddress));
         } catch (RuntimeException | Error failure) {
             noteProblem(failure);
-            IN_A_SECOND.execute(this::reconnect);
+            retryLater(this::reconnect);
             return;
         }
         attach();
     }
 
-    private static Consumer<String> warningsNowAndThen() {
-        AtomicLong nextWarning = new AtomicLong(System.nanoTime());
+    private Consumer<String> warningsNowAndThen() {
+        AtomicLong nextWarning = new AtomicLong(driver.nanoTime());
         return warning -> {
-            long now = System.nanoTime();
+            long now = driver.nanoTime();
             long due = nextWarning.get();
             if (now - due >= 0 && nextWarning.compareAndSet(due, now + WARNING_PAUSE_NANOS)) {
                 LOG.warn(warning);

@@ -17,9 +17,14 @@ public final class BrokerTables {
     public static CompletableFuture<?> create(Twinlog db, String tables) {
         return new Policies(tables, warning -> {})
                 .createEmpty(db)
-                .thenCompose(made -> createBesideTheRegistry(db, tables))
+                .thenCompose(made -> createKeepingPolicies(db, tables));
+    }
+
+    /** The same, but it fails if the policies were dropped. */
+    public static CompletableFuture<?> createKeepingPolicies(Twinlog db, String tables) {
+        return createBesideTheRegistry(db, tables)
                 .thenCompose(made -> new Devices(db, tables).registry("").createTablesAsync())
-                .thenCompose(made -> db.tables().createAsync(LastUsers.definition(tables)))
+                .thenCompose(made -> LastUsers.createTable(db, tables))
                 .thenCompose(made -> Queues.createTables(db, tables));
     }
 
@@ -36,11 +41,23 @@ public final class BrokerTables {
         for (TableDefinition table : List.of(
                 ConnectionCounts.definition(tables),
                 Kicks.definition(tables),
+                Bans.definition(tables),
+                Inquiries.definition(tables),
                 Sessions.definition(tables),
+                SessionStores.definition(tables),
+                Questions.definition(tables),
+                Heirs.definition(tables),
+                Tenants.definition(tables),
+                BrokerVersions.definition(tables),
                 Secrets.definition(tables))) {
             made = made.thenCompose(before -> db.tables().createAsync(table));
         }
         return made.thenCompose(all -> Sessions.addColumns(db, tables));
+    }
+
+    /** So that sessions can be assigned before any broker has joined. */
+    public static CompletableFuture<?> createHeirs(Twinlog db, String tables) {
+        return db.tables().createAsync(Heirs.definition(tables));
     }
 
     /** It needs the right {@code admin} only if they are missing. */

@@ -50,13 +50,19 @@ record CleanStarts(List<SessionStamp> each) {
         return !isEmpty() && !last().owner().equals(EVERYBODY) && (asker.isEntitled() || !last().isOf(asker.user()));
     }
 
-    CleanStarts and(Moment at, Claimant asker) {
+    /** @param isHeir whether it ends the sessions that have no owner too */
+    CleanStarts and(Moment at, Claimant asker, boolean isHeir) {
         if (asker.isEntitled()) {
             return forEverybody(at);
         }
+        CleanStarts before = isHeir ? and(new SessionStamp(at, SessionStamp.NOBODY)) : this;
+        return before.and(SessionStamp.of(at, asker.user()));
+    }
+
+    private CleanStarts and(SessionStamp start) {
         List<SessionStamp> next = new ArrayList<>(each);
-        next.removeIf(start -> start.isOf(asker.user()));
-        next.add(SessionStamp.of(at, asker.user()));
+        next.removeIf(earlier -> earlier.owner().equals(start.owner()));
+        next.add(start);
         if (next.size() > MOST_USERS + 1) {
             next.remove(0);
             next.set(0, new SessionStamp(next.get(0).began(), EVERYBODY));

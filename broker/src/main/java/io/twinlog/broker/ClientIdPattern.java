@@ -7,13 +7,13 @@ import java.util.List;
  *
  * @param parts the texts around the stars
  */
-record ClientIdPattern(List<String> parts) {
-    static ClientIdPattern parse(String text) {
+public record ClientIdPattern(List<String> parts) {
+    public static ClientIdPattern parse(String text) {
         return new ClientIdPattern(List.of(text.split("\\*", -1)));
     }
 
     /** It never goes back, as a regular expression would, since a client chooses the ID. */
-    boolean matches(String clientId) {
+    public boolean matches(String clientId) {
         String first = parts.get(0);
         if (parts.size() == 1 || !clientId.startsWith(first)) {
             return clientId.equals(first);

@@ -26,13 +26,14 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's connection to a broker: its login, its places under the limits, and its client ID. Safe on any thread.
  *
- * <p>{@link Broker#admit} takes it through all its steps. A broker with checks of its own starts from {@link Broker#connect}, and
- * goes through {@link #checked}, {@link #takeId} and {@link #session} in turn. Until it takes the ID, it changes nothing for anybody else.
+ * <p>A {@link Handshake} takes it through its steps, as in {@link Broker#admit}. A broker may also start from {@link Broker#connect}, and
+ * go through {@link #checked}, {@link #takeId} and {@link #session} itself. Until it takes the ID, it changes nothing for anybody else.
  */
 public final class Connection {
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(true);
@@ -50,6 +51,9 @@ public final class Connection {
     /** Null once it has its ID. What only the admission needs is let go, since the collector pays for every object that stays. */
     private volatile @Nullable CompletableFuture<Arrival> arrival;
 
+    /** Set while one is under way. */
+    private volatile @Nullable Handshake handshake;
+
     private volatile @Nullable String displacedOn;
     private volatile @Nullable SessionClaim session;
 
@@ -60,6 +64,8 @@ public final class Connection {
     private Map<Subject, ConnectionCounts.Place> places = Map.of();
     private boolean hasAskedForId;
     private boolean isClosed;
+    private boolean isAccepted;
+    private boolean isEndNoted;
 
     /** Set while they follow it. */
     private @Nullable Kicks kicks;
@@ -69,7 +75,7 @@ public final class Connection {
     private @Nullable CompletableFuture<Admission> admission;
     private @Nullable Registration registration;
     /** @param judged completes once its row is back, or has to wait */
-    private record Resumed(Standing standing, CompletableFuture<Boolean> judged) {}
+    private record Resumed(Standing standing, CompletableFuture<Boolean> judged, Handovers.Turn turn) {}
 
     private @Nullable Resumed resumed;
 
@@ -91,13 +97,32 @@ public final class Connection {
         if (kind == Login.Kind.SAME_HASH) {
             this.attachment = broker.eventualAttachment();
         } else {
-            long cameAt = System.nanoTime();
+            long cameAt = broker.driver().nanoTime();
             long turn = kind == Login.Kind.PASSWORD_ONCE ? broker.nextTurn() : 0;
-            this.attachment = broker.attachment();
-            this.arrival = attachment.thenApply(open ->
-                    open.registry().arrive().inTurn(turn).backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
+            this.attachment = broker.attachmentForNewDevices();
+            this.arrival = attachment.thenApply(
+                    open -> open.registry().arrive().inTurn(turn).backdated(since(cameAt)));
         }
         this.login = new Login(kind, request.user(), request.password(), request.clientId(), events);
+    }
+
+    private Duration since(long nanoTime) {
+        return Duration.ofNanos(broker.driver().nanoTime() - nanoTime);
+    }
+
+    Broker broker() {
+        return broker;
+    }
+
+    void setHandshake(@Nullable Handshake present) {
+        handshake = present;
+    }
+
+    private void tellHandshake(ConnectSequence.Event event) {
+        Handshake present = handshake;
+        if (present != null) {
+            present.post(event);
+        }
     }
 
     public String clientId() {
@@ -132,24 +157,58 @@ public final class Connection {
         Login.Grant grant = login.grant;
         User row = grant == null ? User.MISSING : grant.row();
         String hash = Login.fingerprintIn(grant);
-        return new Resumption(standing(), row.roles(), row.tenant(), request.address(), connectedAt, hash);
+        return new Resumption(
+                standing(),
+                row.roles(),
+                row.tenant(),
+                request.address(),
+                connectedAt,
+                hash,
+                broker.logins().userVersionOf(login));
     }
 
     /** Completes once its user is accepted, or is left to the broker. It fails with {@link Denied} if it is neither. */
     public CompletableFuture<?> checked() {
-        return attachment.thenCompose(open -> accepted());
+        return then(attachment, open -> accepted(open.kicks().bans));
     }
 
-    CompletableFuture<?> accepted() {
+    CompletableFuture<?> accepted(Bans bans) {
         return login.verdict.thenAccept(verdict -> {
-            if (verdict == Login.Verdict.BAD_USER) {
-                throw badUser();
-            } else if (verdict == Login.Verdict.BAD_ID) {
-                throw new Denied(Reason.BAD_ID, "the user may not have this client ID");
-            } else if (clientId().isEmpty()) {
-                throw new Denied(Reason.BAD_ID, "the client ID is empty, and the broker must make one up");
+            Denied denial = denialOf(verdict, bans);
+            if (denial != null) {
+                noteFailure(denial);
+                throw denial.forAFuture();
             }
         });
+    }
+
+    /**
+     * Like {@link CompletableFuture#thenCompose}. In most admissions the first has succeeded by now, and this then adds no future,
+     * which the thread that completes the next would have to fetch from this one's cache.
+     */
+    private static <T> CompletableFuture<?> then(CompletableFuture<T> first, Function<T, CompletableFuture<?>> next) {
+        if (!first.isDone() || first.isCompletedExceptionally()) {
+            return first.thenCompose(value -> next.apply(value));
+        }
+        try {
+            return next.apply(first.join());
+        } catch (RuntimeException | Error failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    private @Nullable Denied denialOf(Login.Verdict verdict, Bans bans) {
+        if (verdict == Login.Verdict.BAD_USER) {
+            return badUser();
+        } else if (verdict == Login.Verdict.BAD_ID) {
+            return new Denied(Reason.BAD_ID, Cause.BAD_ID.description());
+        } else if (clientId().isEmpty()) {
+            return new Denied(Reason.BAD_ID, "the client ID is empty, and the broker must make one up");
+        }
+        // A connection that is being resumed is closed as a kicked one, which earlier adapters know.
+        return login.kind != Login.Kind.SAME_HASH && bans.cover(clientId(), login)
+                ? new Denied(Reason.BANNED, Cause.BANNED.description())
+                : null;
     }
 
     private static Denied badUser() {
@@ -166,37 +225,38 @@ public final class Connection {
 
     /** Says how long the client has waited by now, if it came before the broker made this connection. See {@link Arrival#backdated}. */
     public void backdate(Duration waited) {
-        long cameAt = System.nanoTime() - waited.toNanos();
-        arrival = Objects.requireNonNull(arrival)
-                .thenApply(noted -> noted.backdated(Duration.ofNanos(System.nanoTime() - cameAt)));
+        long cameAt = broker.driver().nanoTime() - waited.toNanos();
+        arrival = Objects.requireNonNull(arrival).thenApply(noted -> noted.backdated(since(cameAt)));
     }
 
     /** Takes its places under the limits, and then its client ID. Call it once, after it is {@link #checked}. */
     public CompletableFuture<?> takeId() {
-        return attachment
-                .thenCompose(open -> takePlaces(open, false)
-                        .thenCompose(placed -> Objects.requireNonNull(arrival))
-                        .thenCompose(came -> claimId(open, came)))
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(explain(error)));
+        return then(attachment, open -> then(takePlaces(open, false), placed -> inquire(open)))
+                .exceptionallyCompose(error -> {
+                    Throwable explained = explain(error);
+                    noteFailure(explained);
+                    return CompletableFuture.failedFuture(explained);
+                });
     }
 
-    private CompletableFuture<?> claimId(Attachment open, Arrival came) {
-        Holders unlisted = broker.unlistedSessions().holdersBesides(broker.name());
+    private CompletableFuture<?> inquire(Attachment open) {
+        return then(
+                Objects.requireNonNull(arrival),
+                came -> then(
+                        broker.unlistedSessions().inquire(broker, open.registry(), clientId(), login.claimant()),
+                        unlisted -> claimId(open, came, unlisted)));
+    }
+
+    private CompletableFuture<?> claimId(Attachment open, Arrival came, UnlistedSessions.Known unlisted) {
+        long receiptWrites = broker.handovers().writes();
         return askForId(came).thenAccept(admitted -> {
-            Holders holders = open.sessions().holdersIn(admitted.result()).withAll(unlisted.current());
-            session = new SessionClaim(broker, open.sessions(), request, admitted.registration(), holders);
+            SessionClaim claim = new SessionClaim(broker, open.sessions(), request, admitted, unlisted, receiptWrites);
+            session = claim;
             arrival = null;
-            displacedOn =
-                    admitted.displaced().map(owner -> owner.broker().intern()).orElse(null);
+            displacedOn = claim.displacedOn;
             keep(admitted.registration());
             followKicks(open.kicks());
-            if (request.cleanStart()
-                    && holders.begunAt() != null
-                    && came.mayBeOvertakenBy(holders.begunAt().version())) {
-                throw TwinlogException.of(
-                        ErrorCode.UNAVAILABLE,
-                        "this clean start was delayed, and the device may have begun a session meanwhile");
-            }
+            claim.requireInTime(came);
         });
     }
 
@@ -204,7 +264,7 @@ public final class Connection {
         if (Rows.is(error, ErrorCode.TOO_LARGE)) {
             return new Denied(Reason.BAD_ID, "the client ID is too long");
         } else if (Rows.is(error, ErrorCode.ABORTED)) {
-            return new Denied(Reason.ID_IN_USE, ((TwinlogException) TwinlogException.unwrap(error)).detail());
+            return SessionClaim.refusal(broker, ((TwinlogException) TwinlogException.unwrap(error)).detail());
         } else if (Rows.is(error, ErrorCode.NO_SUCH_TABLE) || Rows.is(error, ErrorCode.NO_SUCH_COLUMN)) {
             broker.makeTablesAgain();
         }
@@ -253,7 +313,10 @@ public final class Connection {
     }
 
     private synchronized Arguments arguments() {
-        return Sessions.withAsker(Devices.arguments(tenant, request.address(), connectedAt), login.claimant());
+        return Sessions.withAsker(
+                Devices.arguments(tenant, request.address(), connectedAt),
+                login.claimant(),
+                broker.unlistedSessions().known().heirOf(clientId()).isFor(clientId(), request.user()));
     }
 
     private synchronized void requireWanted() {
@@ -300,6 +363,19 @@ public final class Connection {
         return staleOn().contains(broker.name());
     }
 
+    /**
+     * Whether the device has been on another broker since this one stored its session. Treat that as a {@linkplain #hasStaleSession
+     * stale one}, but set its queued messages aside. It means nothing to brokers that share their sessions.
+     */
+    public boolean hasOutdatedSession() {
+        return session != null && session().isOutdated();
+    }
+
+    /** See {@link SessionClaim#receipts}. Those of a resumed connection begin empty, so fill them before its release. */
+    public synchronized Receipts receipts() {
+        return resumed != null ? resumed.turn.receipts : session().receipts();
+    }
+
     /** All the brokers whose sessions a clean start has ended, be it this one. It matters to brokers that share their sessions. */
     public List<String> staleOn() {
         return session == null ? List.of() : session().staleOn();
@@ -307,7 +383,7 @@ public final class Connection {
 
     /** Records on disk that the stale sessions of these brokers are gone for good. Refuse the client if it fails. */
     public CompletableFuture<?> confirmDiscarded(Collection<String> brokers) {
-        return DONE.thenCompose(now -> session().recordUnstamped(brokers));
+        return then(DONE, now -> session().recordUnstamped(brokers));
     }
 
     /** Completes once its row is back, or has to wait. Its user's changes and its kicks reach it from the start. */
@@ -316,9 +392,13 @@ public final class Connection {
                 || !Objects.equals(login.tenant(), earlier.tenant())) {
             throw new Denied(Reason.BAD_USER, "the user has lost a role, or has another tenant");
         }
-        Resumed resuming = new Resumed(earlier.standing(), new CompletableFuture<>());
+        Resumed resuming;
         synchronized (this) {
             requireWanted();
+            resuming = new Resumed(
+                    earlier.standing(),
+                    new CompletableFuture<>(),
+                    broker.handovers().begin(earlier.standing(), new Receipts()));
             resumed = resuming;
             tenant = earlier.tenant();
         }
@@ -365,8 +445,50 @@ public final class Connection {
             }
             isClosed = true;
         }
+        noteEnd(Cause.of(why, login));
+        tellHandshake(new ConnectSequence.Lost(why));
         resuming().ifPresent(judged -> judged.completeExceptionally(refusalFor(why)));
         var unused = handedOver.thenRun(() -> Callbacks.run(() -> listener.onClose(why)));
+    }
+
+    /** Says why the broker itself refuses or closes it, for {@code twinlog devices show}. Only the first cause of its end counts. */
+    public void noteEnd(Cause cause) {
+        if (isFirstNote()) {
+            broker.endings().note(kindOfEnding(), request, login, cause, null);
+        }
+    }
+
+    /** A resumption that is not denied is tried again, so its device has not gone. */
+    void noteFailure(Throwable error) {
+        if (isFirstNote() && (login.kind != Login.Kind.SAME_HASH || TwinlogException.unwrap(error) instanceof Denied)) {
+            broker.endings().noteFailure(kindOfEnding(), request, login, error);
+        }
+    }
+
+    /** From now on its end is a disconnection. Its {@link Handshake} says so at its end, unless the broker lets the client in sooner. */
+    public synchronized void noteAccepted() {
+        // One that has left is accepted with no ID, only to have its packets delivered.
+        if (registration != null && !isAccepted) {
+            isAccepted = true;
+            broker.endings().noteAdmission();
+        }
+    }
+
+    /** Its device stays connected, and is being resumed. So its release ends nothing. */
+    public synchronized void noteResumedElsewhere() {
+        isEndNoted = true;
+    }
+
+    private synchronized boolean isFirstNote() {
+        boolean isFirst = !isEndNoted;
+        isEndNoted = true;
+        return isFirst;
+    }
+
+    private synchronized Ending.Kind kindOfEnding() {
+        return login.kind == Login.Kind.SAME_HASH || isAccepted || (registration != null && handshake == null)
+                ? Ending.Kind.DISCONNECTION
+                : Ending.Kind.REFUSAL;
     }
 
     private static RuntimeException refusalFor(Why why) {
@@ -390,16 +512,15 @@ public final class Connection {
             if (released != null) {
                 return released;
             }
+            noteEnd(kindOfEnding() == Ending.Kind.REFUSAL ? Cause.GAVE_UP : Cause.CLOSED);
             broker.logins().end(login);
             unanswered = admission;
-            gone = CompletableFuture.completedFuture(true);
             if (kicks != null) {
                 kicks.forget(this);
             }
-            if (registration != null) {
-                registration.release();
-                gone = registration.gone().toCompletableFuture();
-            }
+            Registration held = registration;
+            // The next connection of the ID looks for the receipts as soon as the ID is free.
+            gone = then(leaveReceipts(), left -> free(held));
             released = gone;
             // A connection that finds the ID's row takes its place over, so the place must outlast the row.
             for (ConnectionCounts.Place place : places.values()) {
@@ -409,7 +530,21 @@ public final class Connection {
         if (unanswered != null) {
             unanswered.cancel(false);
         }
+        tellHandshake(new ConnectSequence.Abandoned());
         return gone;
+    }
+
+    private synchronized CompletableFuture<?> leaveReceipts() {
+        SessionClaim claim = session;
+        return resumed != null ? resumed.turn.end() : claim != null ? claim.leave() : DONE;
+    }
+
+    private static CompletableFuture<Boolean> free(@Nullable Registration held) {
+        if (held == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        held.release();
+        return held.gone().toCompletableFuture();
     }
 
     private final class Events implements Login.Listener, Listener {
@@ -447,15 +582,14 @@ public final class Connection {
             if (!request.takesOver()) {
                 Rows.readUntilDone(
                         db,
-                        () -> attachment.thenCompose(
-                                open -> open.sessions().overrule(db, broker.name(), registration())),
+                        () -> attachment.thenCompose(open -> open.sessions().overrule(broker.name(), registration())),
                         0);
             } else if (request.keepsSession() || resuming().isPresent()) {
                 // Whoever took the ID while its row was missing may have left again.
                 Rows.readUntilDone(
                         db,
                         () -> attachment
-                                .thenCompose(open -> open.sessions().isEnded(db, broker.name(), standing()))
+                                .thenCompose(open -> open.sessions().isEnded(broker.name(), standing()))
                                 .thenAccept(isEnded -> {
                                     if (isEnded) {
                                         close(Why.DISPLACED);

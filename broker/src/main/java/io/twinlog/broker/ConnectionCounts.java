@@ -140,7 +140,7 @@ final class ConnectionCounts {
     }
 
     void writeAllAgain() {
-        threads.execute(() -> Map.copyOf(counts).forEach((subject, count) -> {
+        threads.execute(() -> new HashMap<>(counts).forEach((subject, count) -> {
             count.written = UNKNOWN;
             flush(subject, count);
         }));

@@ -9,6 +9,7 @@ public interface ConnectionListener {
     enum Why {
         /** A later connection has taken the client ID. */
         DISPLACED,
+        /** It was kicked, or its client ID was banned. */
         KICKED,
         /** The user's row no longer accepts the password or the client ID, has lost a role, or has another tenant. */
         USER,

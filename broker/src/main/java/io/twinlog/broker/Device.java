@@ -19,7 +19,13 @@ public record Device(
         @Nullable String tenant,
         @Nullable String address,
         @Nullable Instant connectedAt) {
-    static Device of(Row row) {
+    static final String CONNECTED_AT = "connectedMs";
+
+    /** Brokers before version 8 write this one instead. See {@link BrokerVersions}. */
+    static final String FORMER_CONNECTED_AT = "connectedAt";
+
+    public static Device of(Row row) {
+        String time = Rows.has(row, CONNECTED_AT) ? CONNECTED_AT : FORMER_CONNECTED_AT;
         Owner owner = Owner.of(row);
         return new Device(
                 row.getString("id"),
@@ -28,7 +34,7 @@ public record Device(
                 Rows.text(row, "user"),
                 Rows.text(row, "tenant"),
                 Rows.text(row, "address"),
-                Rows.has(row, "connectedAt") ? Instant.ofEpochMilli(row.getLong("connectedAt")) : null);
+                Rows.has(row, time) ? Instant.ofEpochMilli(row.getLong(time)) : null);
     }
 
     boolean isOf(Subject subject) {

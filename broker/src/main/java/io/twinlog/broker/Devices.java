@@ -6,17 +6,20 @@ import static io.twinlog.protocol.ColumnType.STRING;
 
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
+import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
-import io.twinlog.client.TwinlogException;
-import io.twinlog.protocol.ErrorCode;
 import io.twinlog.registry.Registry;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,7 @@ public record Devices(Twinlog db, String tables) {
                 .byUser()
                 .column("tenant", STRING, claim -> claim.arg(0))
                 .column("address", STRING, claim -> claim.arg(1))
-                .column("connectedAt", INT64, claim -> claim.arg(2));
+                .column(Device.CONNECTED_AT, INT64, claim -> claim.arg(2));
     }
 
     static Arguments arguments(@Nullable String tenant, @Nullable String address, long connectedAt) {
@@ -47,7 +50,7 @@ public record Devices(Twinlog db, String tables) {
         return tableOf(tables);
     }
 
-    static String tableOf(String tables) {
+    public static String tableOf(String tables) {
         return tables + "_clients";
     }
 
@@ -56,29 +59,43 @@ public record Devices(Twinlog db, String tables) {
         return db.reads().list(Scan.of(clients())).map(Device::of);
     }
 
+    public Optional<Device> find(String clientId) {
+        return db.reads().get(clients(), with("id", clientId)).map(Device::of);
+    }
+
+    /** The device with this ID, if its broker is of a version before 8. */
+    public Optional<Device> onAnOlderBroker(String clientId) {
+        return !exists(clients())
+                ? Optional.empty()
+                : db.reads()
+                        .get(clients(), with("id", clientId))
+                        .filter(row -> !Rows.has(row, Device.CONNECTED_AT))
+                        .map(Device::of);
+    }
+
     public boolean areAnyConnected() {
         return exists(clients()) && list().findAny().isPresent();
     }
 
-    /**
-     * How many connections count towards the limit of each subject that has a limit and a connection.
-     *
-     * @param only null for all subjects
-     */
-    public Map<Subject, Long> counts(@Nullable Subject only) {
+    /** How many connections count towards the limit of each of these that has a limit and a connection. */
+    public Map<Subject, Long> countsOf(List<Subject> subjects) {
         String table = ConnectionCounts.definition(tables).name();
-        return !exists(table)
-                ? Map.of()
-                : db.reads()
-                        .list(Policies.scan(table, only))
-                        .collect(Collectors.toMap(
-                                row -> new Subject(row.getString("subject")),
-                                row -> row.getLong("connections"),
-                                Long::sum));
+        Map<Subject, Long> counts = new ConcurrentHashMap<>();
+        if (exists(table)) {
+            var unused = db.threads()
+                    .await(() -> CompletableFuture.allOf(subjects.stream()
+                                    .map(subject -> Rows.list(
+                                            db,
+                                            Policies.scan(table, subject),
+                                            row -> counts.merge(subject, row.getLong("connections"), Long::sum)))
+                                    .toArray(CompletableFuture<?>[]::new))
+                            .thenApply(all -> true));
+        }
+        return counts;
     }
 
     public long countedFor(Subject subject) {
-        return counts(subject).getOrDefault(subject, 0L);
+        return countsOf(List.of(subject)).getOrDefault(subject, 0L);
     }
 
     private boolean exists(String table) {
@@ -92,29 +109,35 @@ public record Devices(Twinlog db, String tables) {
      * @return the device that was listed with the ID
      */
     public Optional<Device> kick(String clientId) {
-        Steps look = new Steps();
-        RowStep owner = look.get(clients(), with("id", clientId));
-        Result found = db.run(look);
-        var unused = db.run(Kicks.recording(tables, clientId, found.version()));
-        return found.row(owner).map(Device::of);
+        return db.threads().await(() -> kickAsync(clientId));
     }
 
     /**
-     * Call it before you enable a user. If that is disabled, none of its connections can be resumed from now on, even by a broker that
-     * was away throughout. It does nothing without the table of kicks, or the right to write it.
+     * Like {@link #kick}, but it does nothing unless the device that is listed is of this tenant.
+     *
+     * @param guard runs first in the transaction that records it, and may throw
      */
-    public void kickIfDisabled(String user) {
+    public Optional<Device> kickOfTenant(String clientId, String tenant, Consumer<Transaction> guard) {
         Steps look = new Steps();
-        RowStep row = look.get(new Users(tables, warning -> {}).table(), with("name", user));
+        RowStep owner = look.get(clients(), with("id", clientId));
         Result found = db.run(look);
-        try {
-            if (found.row(row).filter(Users::isDisabled).isPresent()) {
-                var unused = db.run(Kicks.recording(tables, Kicks.keyOfUser(user), found.version()));
-            }
-        } catch (TwinlogException failure) {
-            if (failure.code() != ErrorCode.NO_SUCH_TABLE && failure.code() != ErrorCode.FORBIDDEN) {
-                throw failure;
-            }
+        Optional<Device> own = found.row(owner).map(Device::of).filter(device -> tenant.equals(device.tenant()));
+        if (own.isPresent()) {
+            Prepared recording = Prepared.once(
+                    Kicks.recording(tables, clientId, found.version()).toProgram());
+            var unused = db.transact(tx -> {
+                guard.accept(tx);
+                return tx.run(recording, new Arguments());
+            });
         }
+        return own;
+    }
+
+    public CompletableFuture<Optional<Device>> kickAsync(String clientId) {
+        Steps look = new Steps();
+        RowStep owner = look.get(clients(), with("id", clientId));
+        return db.runAsync(look)
+                .thenCompose(found -> db.runAsync(Kicks.recording(tables, clientId, found.version()))
+                        .thenApply(recorded -> found.row(owner).map(Device::of)));
     }
 }

@@ -1,15 +1,13 @@
 package io.twinlog.broker;
 
-import static io.twinlog.client.Columns.with;
-
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a broker discard each stored session as soon as a clean start has ended it. Brokers that pass messages to each other need
- * that, since they would take the ended session for the new one.
+ * Has a broker discard each stored session as soon as a clean start has ended it, and retire it as soon as its device has moved. Brokers
+ * that pass messages to each other would otherwise take the ended session for the new one, and queue copies for the outdated one.
  */
 public final class EndedSessions {
     /** The sessions that one broker has stored. */
@@ -39,6 +37,21 @@ public final class EndedSessions {
         boolean reserve(String clientId, CompletableFuture<?> until, Runnable onceFree);
 
         CompletableFuture<?> discard(String clientId);
+
+        /**
+         * The first word of a move, which may be long before its {@link #retire}. It must not block.
+         *
+         * @param at that of the move, or {@link Version#ZERO} if it is unknown
+         */
+        default void onMoved(String clientId, Version at) {}
+
+        /** The ID has no session here that is outdated, whatever was said before. It must not block. */
+        default void onCurrent(String clientId) {}
+
+        /** Stops queueing for an {@linkplain Fate#OUTDATED outdated} session, and keeps what it has queued. It may be called again. */
+        default CompletableFuture<?> retire(String clientId) {
+            return CompletableFuture.completedFuture(true);
+        }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(EndedSessions.class);
@@ -53,7 +66,6 @@ public final class EndedSessions {
 
     private final Broker broker;
     private final Shelf shelf;
-    private final String table;
     private final BlockingQueue<String> suspects = new LinkedBlockingQueue<>();
     private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
     /** The stored sessions whose rows have yet to be read since changes were missed. */
@@ -64,7 +76,6 @@ public final class EndedSessions {
     public EndedSessions(Broker broker, Shelf shelf) {
         this.broker = broker;
         this.shelf = shelf;
-        this.table = Sessions.definition(broker.tables()).name();
     }
 
     /** Discards those that ended while the broker was down. What it has no time for is left to {@link #follow}. */
@@ -100,13 +111,12 @@ public final class EndedSessions {
     }
 
     private static void warnOf(Exception failure) {
-        LOG.warn("Sessions that a clean start has ended stay for now: {}", failure.toString());
+        LOG.warn("Sessions that have ended or moved stay for now: {}", failure.toString());
     }
 
     private void watch(Twinlog db) {
         if (!db.equals(watched)) {
-            var unused = new TableWatch(
-                            db, table, List.of(), change -> onChange(change.newRow()), () -> hasMissedChanges.set(true))
+            var unused = new TableWatch(db, rows().table(), List.of(), this::onChange, () -> hasMissedChanges.set(true))
                     .start();
             watched = db;
         }
@@ -116,23 +126,41 @@ public final class EndedSessions {
         }
     }
 
-    private void onChange(@Nullable Row row) {
+    private void onChange(WatchEvent.Change change) {
+        Row row = change.newRow();
         if (row != null) {
-            consider(row.getString("client"), holdersIn(row));
+            consider(row.getString("client"), rows().holdersIn(row), change.version());
+        } else {
+            Optional.ofNullable(change.oldRow()).ifPresent(gone -> shelf.onCurrent(gone.getString("client")));
         }
     }
 
-    private void consider(String clientId, Holders holders) {
-        if (holders.isStaleOn(broker.name()) || ends(clientId, holders)) {
+    /** @param changedAt {@link Version#ZERO} if it is unknown */
+    private void consider(String clientId, Holders holders, Version changedAt) {
+        SessionRule rule = ruleFor(holders);
+        SessionRule.Stored stored = storedFor(clientId);
+        Fate fate = rule.fateAtRest(stored);
+        if (fate == Fate.OUTDATED) {
+            Moment at = holders.begunAt();
+            shelf.onMoved(
+                    clientId, at != null && at.cluster() == broker.db().clusterId() ? at.version() : Version.ZERO);
+        } else if (rule.fateOf(stored) == Fate.OUTDATED) {
+            // A broker of 0.7.0 gives no time to a device's return.
+            shelf.onMoved(clientId, changedAt);
+        } else {
+            shelf.onCurrent(clientId);
+        }
+        if (holders.isStaleOn(broker.name()) || fate != Fate.CURRENT) {
             suspects.add(clientId);
         }
     }
 
-    private boolean ends(String clientId, Holders holders) {
-        return holders.ends(
-                SessionStamp.parse(shelf.stampOf(clientId)).orElse(null),
-                List.of(broker.name()),
-                broker.db().clusterId());
+    private SessionRule ruleFor(Holders holders) {
+        return new SessionRule(holders, List.of(broker.name()), broker.db().clusterId());
+    }
+
+    private SessionRule.Stored storedFor(String clientId) {
+        return SessionRule.Stored.of(shelf.stampOf(clientId), false);
     }
 
     private void step(long idleMillis) throws InterruptedException {
@@ -145,8 +173,8 @@ public final class EndedSessions {
         }
         unread.drainTo(reading, READS_AT_ONCE);
         try {
-            read(reading).forEach(this::consider);
-            unmark(discardIfEnded(judging));
+            rows().read(reading).join().forEach((clientId, row) -> consider(clientId, row, Version.ZERO));
+            unmark(obeyFates(judging));
         } catch (RuntimeException failure) {
             unread.addAll(reading);
             suspects.addAll(judging);
@@ -155,14 +183,13 @@ public final class EndedSessions {
     }
 
     /** News may be older than the session, so each is judged by a read that no connection can pass. Returns those that it judged. */
-    private List<String> discardIfEnded(Set<String> clientIds) {
+    private List<String> obeyFates(Set<String> clientIds) {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         try {
             List<String> reserved = new ArrayList<>(clientIds);
             reserved.removeIf(clientId -> !shelf.reserve(clientId, done, () -> suspects.add(clientId)));
-            CompletableFuture.allOf(read(reserved).entrySet().stream()
-                            .filter(row -> ends(row.getKey(), row.getValue()))
-                            .map(row -> shelf.discard(row.getKey()))
+            CompletableFuture.allOf(rows().read(reserved).join().entrySet().stream()
+                            .map(row -> obey(row.getKey(), row.getValue()))
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
             return reserved;
@@ -171,29 +198,21 @@ public final class EndedSessions {
         }
     }
 
-    private void unmark(List<String> clientIds) {
-        if (clientIds.isEmpty()) {
-            return;
-        }
-        Twinlog db = broker.db();
-        db.transact(transaction -> {
-            for (String clientId : clientIds) {
-                Holders holders = transaction
-                        .get(table, with("client", clientId))
-                        .map(this::holdersIn)
-                        .orElse(Holders.NONE);
-                Holders next = holders.afterDiscarding(List.of(broker.name()));
-                if (next.equals(holders) || shelf.clientIds().contains(clientId)) {
-                    continue;
-                }
-                if (next.isEmpty()) {
-                    transaction.delete(table, with("client", clientId));
-                } else {
-                    transaction.upsert(table, Sessions.rowOf(clientId, next, db.clusterId()));
-                }
-            }
-            return true;
-        });
+    private CompletableFuture<?> obey(String clientId, Holders holders) {
+        return switch (ruleFor(holders).fateAtRest(storedFor(clientId))) {
+            case CURRENT -> CompletableFuture.completedFuture(true);
+            case OUTDATED -> shelf.retire(clientId);
+            case ENDED -> shelf.discard(clientId);
+        };
+    }
+
+    private void unmark(List<String> clientIds) throws InterruptedException {
+        var unused = CallersThread.await(thread -> rows().change(
+                        clientIds.stream().filter(Rows::fitsAKey).toList(),
+                        (clientId, row) -> shelf.clientIds().contains(clientId)
+                                ? row
+                                : row.afterDiscarding(List.of(broker.name())),
+                        thread));
     }
 
     /** Completes once the brokers that a recorded claim has marked have discarded their sessions, or have had 1.3 s for it. */
@@ -208,28 +227,13 @@ public final class EndedSessions {
         }
         return new CompletableFuture<String>()
                 .completeOnTimeout(clientId, pause, TimeUnit.MILLISECONDS)
-                .thenCompose(this::read)
+                .thenCompose(rows()::read)
                 .thenCompose(holders -> awaitDiscards(
                         clientId, marked.stream().filter(holders::isStaleOn).toList(), 2 * pause))
                 .exceptionally(outage -> false);
     }
 
-    private Map<String, Holders> read(Collection<String> clientIds) {
-        Map<String, CompletableFuture<Holders>> reads = new HashMap<>();
-        clientIds.stream().filter(Rows::fitsAKey).forEach(clientId -> reads.put(clientId, read(clientId)));
-        Map<String, Holders> rows = new HashMap<>();
-        reads.forEach((clientId, row) -> rows.put(clientId, row.join()));
-        return rows;
-    }
-
-    private CompletableFuture<Holders> read(String clientId) {
-        return broker.db()
-                .reads()
-                .getAsync(table, with("client", clientId))
-                .thenApply(row -> row.map(this::holdersIn).orElse(Holders.NONE));
-    }
-
-    private Holders holdersIn(Row row) {
-        return Sessions.holdersIn(row, broker.db().clusterId());
+    private SessionRows rows() {
+        return new SessionRows(broker.db(), broker.tables());
     }
 }

@@ -6,24 +6,24 @@ import io.twinlog.registry.Claimant;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row of {@link Sessions}. Its sets hold the brokers' names in the form of {@link #item}.
  *
- * @param current the brokers whose stored sessions may still count
+ * @param current the brokers that may have a session which no clean start has ended
  * @param stale those that a clean start has marked
- * @param stamped those whose session has a {@link SessionStamp} inside it. One that lacks it there is another, later session
+ * @param stamped those whose session has a {@link SessionStamp}. One that lacks it there is another, later session
  * @param user whose the sessions are. Null if none counts, or if no broker has said
  * @param isHeir whether that user has kept a session while it was entitled to the ID, and so has those of earlier users too
  * @param finding the {@linkplain SessionStamp#owner owner} of a session that an audit has found, if that is not {@code user}
- * @param begunAt when a broker was last added to those that count
- * @param cleanStarts those that ended sessions. A broker of release 0.6 erases them when it writes, as it does the five before
- * @param last where the device last connected, if it may have left a session on another broker. Release 0.6 erases this too
+ * @param begunAt when the device last came to a store from another, or from none
+ * @param cleanStarts those that ended sessions. The rows of release 0.6 have marks, but none of these
+ * @param last the broker where the device last connected. Null if there is one holder, or if it is unknown
  */
 record Holders(
         Set<String> current,
@@ -60,10 +60,38 @@ record Holders(
         return stamped.contains(item(broker));
     }
 
-    /** @param startsCleanOn the broker of a clean start that counts too, or null */
-    List<String> staleBrokers(@Nullable String startsCleanOn) {
-        Set<String> marked = startsCleanOn == null ? stale : plus(stale, minus(current, Set.of(item(startsCleanOn))));
-        return marked.stream().map(item -> URLDecoder.decode(item, UTF_8)).toList();
+    List<String> brokers() {
+        return names(current);
+    }
+
+    List<String> staleBrokers() {
+        return names(stale);
+    }
+
+    List<String> othersThan(Collection<String> store) {
+        return names(minus(current, items(store)));
+    }
+
+    /** Those among which the device last connected. */
+    List<String> lastBrokers() {
+        return names(last == null ? current : Set.of(last));
+    }
+
+    /** Whether the device is known to have been nowhere else since it was in the store that these brokers share. */
+    boolean isHome(Collection<String> store) {
+        return store.containsAll(lastBrokers());
+    }
+
+    /** Whether a session began after all that a restored row knows, in the time that its backup lacks. */
+    boolean predates(Moment began, long presentCluster) {
+        return began.cluster() != presentCluster && (begunAt == null || begunAt.isBefore(began, presentCluster));
+    }
+
+    /** Whether it has this user for the ID's owner, or for the last one. */
+    boolean names(String asker) {
+        return asker.equals(user)
+                || SessionStamp.ownerFor(asker).equals(finding)
+                || (!cleanStarts.isEmpty() && cleanStarts.last().isOf(asker));
     }
 
     /** Whether a clean start has ended the session in the store that these brokers share. */
@@ -74,16 +102,13 @@ record Holders(
         return store.stream().anyMatch(broker -> isStaleOn(broker) && (session != null || !isStampedOn(broker)));
     }
 
-    Holders with(String broker) {
-        return withAll(Set.of(item(broker)));
-    }
-
-    /** With brokers that may have sessions which no admission has seen. A stale session stays so. */
-    Holders withAll(Set<String> items) {
-        if (items.isEmpty()) {
+    /** With brokers that may have sessions which no admission has seen. A stale session stays so, and so does the live one. */
+    Holders withAll(Collection<String> brokers) {
+        if (brokers.isEmpty()) {
             return this;
         }
-        Set<String> unseen = minus(items, stale);
+        Set<String> unseen = minus(items(brokers), stale);
+        boolean hasLiveOne = last == null && user != null && current.size() == 1 && !current.containsAll(unseen);
         return new Holders(
                 plus(current, unseen),
                 stale,
@@ -93,23 +118,49 @@ record Holders(
                 finding,
                 begunAt,
                 cleanStarts,
-                last);
+                hasLiveOne ? current.iterator().next() : last);
     }
 
-    /** With the owner of a session that this broker has. A restore or a broker of 0.6 may have left the row with no user, and then another may have come. */
-    Holders afterFinding(String broker, String stamp, long presentCluster) {
-        return SessionStamp.parse(stamp)
-                .filter(session ->
-                        user == null || (!session.isOf(user) && isForgotten(session.began(), presentCluster)))
-                .filter(session -> !ends(session, List.of(broker), presentCluster))
-                .map(session ->
-                        new Holders(current, stale, stamped, user, isHeir, session.owner(), begunAt, cleanStarts, last))
-                .orElse(this);
+    /** With a stamped session that this broker has. A restore may have left the row with no user, and then another may have come. */
+    Holders afterFinding(String broker, SessionStamp session, long presentCluster) {
+        Set<String> own = Set.of(item(broker));
+        boolean counts = !ends(session, List.of(broker), presentCluster);
+        Holders unmarked = counts ? afterDiscarding(List.of(broker)) : this;
+        Holders listed = unmarked.has(broker) ? unmarked : unmarked.withAll(List.of(broker));
+        // The stamp of a session with no owner has the time of its broker's join, and not that of a connection.
+        boolean isLatest = counts && !session.isOwnerless() && predates(session.began(), presentCluster);
+        boolean isOwnerNew = user == null
+                ? finding == null || (!session.isOwnerless() && !hasLaterFinding(session, presentCluster))
+                : !session.isOwnerless() && !session.isOf(user) && isForgotten(broker, session.began(), presentCluster);
+        // Nobody else got a stamp while the row's user still had its claim.
+        boolean hasChangedHands = isLatest && isOwnerNew;
+        return new Holders(
+                listed.current,
+                listed.stale,
+                plus(stamped, own),
+                hasChangedHands ? null : user,
+                isHeir && !hasChangedHands,
+                counts && isOwnerNew ? session.owner() : finding,
+                isLatest ? session.began() : begunAt,
+                cleanStarts,
+                isLatest ? item(broker) : listed.last);
     }
 
-    private boolean isForgotten(Moment began, long presentCluster) {
-        return began.cluster() != presentCluster
-                || (!isHeir && begunAt != null && began.isBefore(begunAt, presentCluster));
+    private boolean hasLaterFinding(SessionStamp session, long presentCluster) {
+        return !SessionStamp.NOBODY.equals(finding)
+                && begunAt != null
+                && session.began().isBefore(begunAt, presentCluster);
+    }
+
+    /**
+     * Whether another user's session may have had the ID in the time that a backup lacks. Any other stamp of another user is that of a
+     * client which was then refused, or of a former owner.
+     */
+    private boolean isForgotten(String broker, Moment began, long presentCluster) {
+        boolean hasGoneOn = begunAt != null && begunAt.cluster() == presentCluster;
+        return hasGoneOn
+                ? began.cluster() != presentCluster && !isHeir && !isStampedOn(broker)
+                : predates(began, presentCluster);
     }
 
     /** Whether a session has gone to this user, whoever began it. */
@@ -139,16 +190,19 @@ record Holders(
      * After a clean start on one of the brokers that share a store. Those stay listed, since the client may yet leave before their
      * session is discarded.
      */
-    Holders afterCleanStart(Collection<String> store, Moment at, boolean beginsAnother, Claimant asker) {
+    Holders afterCleanStart(
+            Collection<String> store, Moment at, boolean beginsAnother, Claimant asker, boolean inherits) {
         Set<String> own = items(store);
         Set<String> marked = minus(current, own);
-        boolean endsOwn = !beginsAnother && (user != null || finding != null);
+        boolean endsOwn =
+                !beginsAnother && (user != null || finding != null || (cleanStarts.isEmpty() && !current.isEmpty()));
         if (marked.isEmpty() && !endsOwn && (stale.isEmpty() || !cleanStarts.fallShortOf(asker))) {
             return this;
         }
         // A mark with no time has ended its session, whoever's that is.
-        CleanStarts starts =
-                cleanStarts.isEmpty() && !stale.isEmpty() ? CleanStarts.forEverybody(at) : cleanStarts.and(at, asker);
+        CleanStarts starts = cleanStarts.isEmpty() && !stale.isEmpty()
+                ? CleanStarts.forEverybody(at)
+                : cleanStarts.and(at, asker, inherits);
         return new Holders(
                 minus(current, marked),
                 plus(stale, marked),
@@ -186,16 +240,13 @@ record Holders(
                 last);
     }
 
-    /** With a session on this broker, unless that has yet to discard a stale one. */
-    Holders afterKeeping(String broker, Claimant owner, Moment at, boolean hasStampInside) {
-        if (isStaleOn(broker)) {
-            return this;
-        }
+    /** With a session on this broker. */
+    Holders afterKeeping(String broker, Claimant owner, Moment at, boolean hasStamp) {
         Set<String> own = Set.of(item(broker));
         return new Holders(
                 plus(current, own),
                 stale,
-                hasStampInside ? plus(stamped, own) : minus(stamped, own),
+                hasStamp ? plus(stamped, own) : minus(stamped, own),
                 owner.user(),
                 owner.isEntitled() || (isHeir && owner.user().equals(user)),
                 findingBesides(owner),
@@ -204,20 +255,24 @@ record Holders(
                 last);
     }
 
-    /** Whether the device's last connection was to a broker that does not share this store. */
-    boolean wasLastOutside(Collection<String> store) {
-        return last != null && !items(store).contains(last);
-    }
-
-    /** After a connection to the first of these brokers. One with its stamps inside never asks where a device has been. */
-    Holders afterConnecting(List<String> store) {
-        Set<String> left = minus(minus(current, items(store)), stamped);
-        String now = left.isEmpty() ? null : last == null || wasLastOutside(store) ? item(store.get(0)) : last;
-        return new Holders(current, stale, stamped, user, isHeir, finding, begunAt, cleanStarts, now);
+    /**
+     * After a connection to the first of these brokers. What a restored row says of the last move may be out of date, so it is said again.
+     *
+     * @param wasHome whether the device's last connection was to one of them too
+     */
+    Holders afterConnecting(List<String> store, boolean wasHome, Moment at) {
+        String own = item(store.get(0));
+        boolean isAlone = minus(current, Set.of(own)).isEmpty();
+        boolean isMove = !wasHome || (begunAt == null ? !isAlone : begunAt.cluster() != at.cluster());
+        String now = isAlone && (last == null || !wasHome) ? null : own;
+        return new Holders(current, stale, stamped, user, isHeir, finding, isMove ? at : begunAt, cleanStarts, now);
     }
 
     private @Nullable String findingBesides(Claimant asker) {
-        return finding == null || asker.isEntitled() || finding.equals(SessionStamp.ownerFor(asker.user()))
+        return finding == null
+                        || finding.equals(SessionStamp.NOBODY)
+                        || asker.isEntitled()
+                        || finding.equals(SessionStamp.ownerFor(asker.user()))
                 ? null
                 : finding;
     }
@@ -227,18 +282,25 @@ record Holders(
         return URLEncoder.encode(broker, UTF_8);
     }
 
+    private static List<String> names(Set<String> items) {
+        return items.stream()
+                .sorted()
+                .map(item -> URLDecoder.decode(item, UTF_8))
+                .toList();
+    }
+
     private static Set<String> items(Collection<String> brokers) {
         return brokers.stream().map(Holders::item).collect(Collectors.toSet());
     }
 
     private static Set<String> plus(Set<String> some, Set<String> others) {
-        Set<String> all = new HashSet<>(some);
+        Set<String> all = new TreeSet<>(some);
         all.addAll(others);
         return all;
     }
 
     private static Set<String> minus(Set<String> all, Set<String> some) {
-        Set<String> rest = new HashSet<>(all);
+        Set<String> rest = new TreeSet<>(all);
         rest.removeAll(some);
         return rest;
     }

@@ -30,7 +30,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Closes a broker's connections that were kicked. Safe on any thread.
+ * Closes a broker's connections that were kicked or {@linkplain Bans banned}. Safe on any thread.
  *
  * <p>A kick is a disk row with a client ID and a version, and ends the connections that were admitted with that ID by then. That
  * stays true for ever, so it does not matter how often or in what order a broker hears of it.
@@ -38,6 +38,8 @@ import java.util.stream.Stream;
 final class Kicks {
     /** No broker may remove one sooner: another that is away may still have an older connection with the ID. */
     private static final Duration KEPT = Duration.ofDays(30);
+
+    final Bans bans;
 
     private final Twinlog db;
     private final String table;
@@ -50,6 +52,7 @@ final class Kicks {
 
     Kicks(Twinlog db, String tables) {
         this.db = db;
+        this.bans = new Bans(db, tables, this::seek);
         this.searches = db.threads().newListenerQueue();
         this.table = definition(tables).name();
     }
@@ -59,11 +62,6 @@ final class Kicks {
                 .key("client", STRING)
                 .column("admittedBy", BYTES)
                 .build();
-    }
-
-    /** Stands for all the connections of a user that was disabled. It matters only at a resumption, since the others have been closed. */
-    static String keyOfUser(String user) {
-        return '\0' + user;
     }
 
     static Steps recording(String tables, String clientId, Version admittedBy) {
@@ -99,6 +97,10 @@ final class Kicks {
     private void note(Row kick) {
         String clientId = kick.getString("client");
         kicked.merge(clientId, versionIn(kick), BinaryOperator.maxBy(Version::compareTo));
+        seek(clientId);
+    }
+
+    private void seek(String clientId) {
         unsought.add(clientId);
         searches.execute(this::search);
     }
@@ -120,11 +122,6 @@ final class Kicks {
         return isWhole ? Version.fromBytes(kick.getBytes("admittedBy")) : Version.ZERO;
     }
 
-    private boolean ends(Connection connection, String key) {
-        Version admittedBy = kicked.get(key);
-        return admittedBy != null && connection.admittedAt().compareTo(admittedBy) <= 0;
-    }
-
     /** {@link #check} it next, since its kick may have come first. */
     void follow(Connection admitted) {
         admitted.slotAmongKickable =
@@ -132,7 +129,11 @@ final class Kicks {
     }
 
     void check(Connection admitted) {
-        if (ends(admitted, admitted.clientId()) || ends(admitted, keyOfUser(admitted.login().user))) {
+        Version admittedBy = kicked.get(admitted.clientId());
+        if (bans.cover(admitted.clientId(), admitted.login())) {
+            admitted.noteEnd(Cause.BANNED);
+            admitted.close(ConnectionListener.Why.KICKED);
+        } else if (admittedBy != null && admitted.admittedAt().compareTo(admittedBy) <= 0) {
             admitted.close(ConnectionListener.Why.KICKED);
         }
     }

@@ -16,16 +16,21 @@ import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +39,19 @@ import org.jspecify.annotations.Nullable;
  * session that the ID has there may have that user's subscriptions.
  */
 public final class LastUsers {
-    public record Last(String user, PastTopics topics) {}
+    public record Last(String user, PastTopics topics) {
+        /** Marks a session that was found with no record. No user has the empty name. */
+        static final Last UNKNOWN = new Last("", PastTopics.ALL);
+
+        public boolean isUnknown() {
+            return user.isEmpty();
+        }
+    }
 
     /** @param topics those that the user may subscribe to with this client ID */
     public record Use(String client, String vhost, String user, Rights.Topics topics) {
         Columns key() {
-            return with("client", asKey(client)).and("vhost", asKey(vhost));
+            return keyOf(client, vhost);
         }
 
         Last after(@Nullable Last last) {
@@ -52,6 +64,14 @@ public final class LastUsers {
     /** Clients may make up a new ID each time, so the rows cannot stay for ever. */
     private static final Duration KEPT = Duration.ofDays(91);
 
+    /** For a session whose device is away. */
+    private static final long RENEWED_AFTER_DAYS = 7;
+
+    /** The column of the user has the first name until {@link #refuseOlderAgents}, and then the second. */
+    private static final String USER = "user";
+
+    private static final String OWNER = "owner";
+
     private final Broker broker;
     private final TableDefinition table;
     private final Set<Use> unwritten = ConcurrentHashMap.newKeySet();
@@ -61,49 +81,91 @@ public final class LastUsers {
         this.table = definition(broker.tables());
     }
 
-    static TableDefinition definition(String tables) {
+    private static TableDefinition definition(String tables) {
         return diskTable(tables + "_last_users")
                 .key("client", STRING)
                 .key("vhost", STRING)
-                .column("user", STRING)
+                .column(USER, STRING)
                 .column("day", INT64)
                 .column("topics", STRING)
                 .build();
     }
 
+    /** One that exists may have been changed by {@link #refuseOlderAgents}, and so no longer fit the definition. */
+    static CompletableFuture<?> createTable(Twinlog db, String tables) {
+        TableDefinition table = definition(tables);
+        return db.tables()
+                .schemaAsync()
+                .thenCompose(schema -> schema.find(table.name()).isPresent()
+                        ? YES
+                        : db.tables().createAsync(table).thenApply(made -> true));
+    }
+
+    /** Agents before {@linkplain BrokerVersions version} 8 know only the first name, and refuse an ID that they cannot record. It blocks. */
+    static void refuseOlderAgents(Twinlog db, String tables) {
+        Table table = db.tables().schema().find(definition(tables).name()).orElseThrow();
+        if (userColumnOf(table).equals(USER)) {
+            db.tables().change(table.name(), TableChange.NONE.rename(USER, OWNER));
+        }
+    }
+
+    private static String userColumnOf(Table table) {
+        return table.definition().columns().contains(new Column(OWNER, STRING)) ? OWNER : USER;
+    }
+
     /**
      * Makes a user the ID's last one, and says whether it is.
      *
-     * @param mayFollow whether it may have a session of this other user
+     * @param mayFollow whether it may have the ID after this other user, or with no record
      */
-    public CompletableFuture<Boolean> claim(Use use, Function<Last, CompletableFuture<Boolean>> mayFollow) {
+    public CompletableFuture<Boolean> claim(Use use, Function<@Nullable Last, CompletableFuture<Boolean>> mayFollow) {
         Twinlog db = broker.db();
-        return claim(db, use, mayFollow)
+        return withTable(db, () -> claim(db, use, mayFollow));
+    }
+
+    private <T> CompletableFuture<T> withTable(Twinlog db, Supplier<CompletableFuture<T>> call) {
+        return call.get()
                 .exceptionallyCompose(error -> Rows.is(error, ErrorCode.NO_SUCH_TABLE)
                         ? db.tables()
                                 .createAsync(table)
                                 .exceptionallyCompose(
                                         refusal -> CompletableFuture.failedFuture(broker.withAdvice(refusal)))
-                                .thenCompose(made -> claim(db, use, mayFollow))
+                                .thenCompose(made -> call.get())
                         : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Boolean> claim(
-            Twinlog db, Use use, Function<Last, CompletableFuture<Boolean>> mayFollow) {
+            Twinlog db, Use use, Function<@Nullable Last, CompletableFuture<Boolean>> mayFollow) {
         return db.reads().getAsync(table.name(), use.key()).thenCompose(row -> {
             Last last = lastIn(row);
             Last next = use.after(last);
             if (next.equals(last)) {
-                if (!Rows.has(row.orElseThrow(), "day") || row.orElseThrow().getLong("day") != today()) {
+                if (age(row.orElseThrow()) != 0) {
                     var unusedRenewal = replace(db, use.key(), row, next);
                 }
                 return YES;
             }
-            return (last == null || last.user.equals(use.user) ? YES : mayFollow.apply(last))
+            return (last != null && last.user.equals(use.user) ? YES : mayFollow.apply(last))
                     .thenCompose(may -> !may
                             ? CompletableFuture.completedFuture(false)
                             : replace(db, use.key(), row, next)
                                     .thenCompose(replaced -> replaced ? YES : claim(db, use, mayFollow)));
+        });
+    }
+
+    /**
+     * Gives the user of an ID that a broker has queues for.
+     *
+     * @param isLasting whether they are a stored session. Then its record stays, and a missing one is marked as of an unknown user
+     */
+    public CompletableFuture<Optional<String>> keep(String client, String vhost, boolean isLasting) {
+        Twinlog db = broker.db();
+        Columns key = keyOf(client, vhost);
+        return withTable(db, () -> db.reads().getAsync(table.name(), key)).thenCompose(row -> {
+            Last last = Objects.requireNonNullElse(lastIn(row), Last.UNKNOWN);
+            boolean isDue = isLasting && (row.isEmpty() || Math.abs(age(row.get())) >= RENEWED_AFTER_DAYS);
+            return (isDue ? replace(db, key, row, last) : YES)
+                    .thenApply(written -> Optional.of(last.user).filter(user -> !last.isUnknown()));
         });
     }
 
@@ -134,34 +196,49 @@ public final class LastUsers {
 
     /** False if another write came first. */
     private CompletableFuture<Boolean> replace(Twinlog db, Columns key, Optional<Row> read, Last next) {
+        String user = db.tables()
+                .lastKnownSchema()
+                .find(table.name())
+                .map(LastUsers::userColumnOf)
+                .orElse(USER);
         Steps steps = new Steps();
         RowStep found = steps.get(table.name(), key);
         steps.when(
                 all(
-                        equal(found.column("user"), value(valueIn(read, "user"))),
+                        equal(found.column(user), value(valueIn(read, USER))),
                         equal(found.column("topics"), value(valueIn(read, "topics")))),
                 () -> steps.put(
                                 table.name(),
-                                key.and("user", next.user)
+                                key.and(user, next.user)
                                         .and("topics", next.topics.text())
                                         .and("day", today()))
                         .ttl(KEPT)
                         .quiet());
         return db.runAsync(steps)
-                .thenApply(result -> Stream.of("user", "topics")
+                .thenApply(result -> Stream.of(USER, "topics")
                         .allMatch(column -> valueIn(result.row(found), column).equals(valueIn(read, column))));
     }
 
     private static Value valueIn(Optional<Row> row, String column) {
-        return row.map(its -> its.value(column)).orElse(Value.NULL);
+        return row.map(its -> its.value(column.equals(USER) ? userColumnOf(its.table()) : column))
+                .orElse(Value.NULL);
     }
 
     private static @Nullable Last lastIn(Optional<Row> row) {
-        return row.filter(its -> Rows.has(its, "user"))
+        return row.filter(its -> Rows.has(its, userColumnOf(its.table())))
                 .map(its -> new Last(
-                        its.getString("user"),
+                        its.getString(userColumnOf(its.table())),
                         Rows.has(its, "topics") ? new PastTopics(its.getString("topics")) : PastTopics.ALL))
                 .orElse(null);
+    }
+
+    private static Columns keyOf(String client, String vhost) {
+        return with("client", asKey(client)).and("vhost", asKey(vhost));
+    }
+
+    /** In days. */
+    private long age(Row row) {
+        return today() - (Rows.has(row, "day") ? row.getLong("day") : 0);
     }
 
     private static String asKey(String text) {

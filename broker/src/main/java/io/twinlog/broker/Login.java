@@ -74,7 +74,7 @@ public final class Login extends Chain<Login> {
     Account account;
 
     /** The row that first accepted it was read no later than this. */
-    Version firstReadBy = Version.ZERO;
+    volatile Version firstReadBy = Version.ZERO;
 
     /** Null once the login has ended. */
     volatile @Nullable Listener listener;
@@ -92,6 +92,9 @@ public final class Login extends Chain<Login> {
 
     /** They count while it has no grant. */
     volatile Rights rights = Rights.NONE;
+
+    /** Set when it is refused or revoked. */
+    volatile @Nullable Cause refusal;
 
     /** Those of a grant are computed on first use. */
     private volatile @Nullable Granted granted;
@@ -132,6 +135,10 @@ public final class Login extends Chain<Login> {
         if (verdict.complete(reached)) {
             verdict = Objects.requireNonNull(VERDICTS.get(reached));
         }
+    }
+
+    Optional<Cause> refusal() {
+        return Optional.ofNullable(refusal);
     }
 
     boolean isFoundByPassword() {

@@ -9,8 +9,10 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
  * role that it has had. It also keeps each login's rights current. Safe on any thread.
  *
- * <p>Only the answer of a read or news of a removal revokes, so an outage revokes nothing. News of any other change merely says whom to read next.
+ * <p>Only the answer of a read, news of a loss, or a gap that the change log cannot fill revokes. So an outage revokes nothing.
  */
 public final class Logins implements AutoCloseable {
     /**
@@ -73,6 +76,12 @@ public final class Logins implements AutoCloseable {
     private final ReadDeadlines unread;
 
     private boolean isTimerSet;
+    private volatile @Nullable UserHistory history;
+    /** The logins have heard of each change of a user up to here. */
+    private volatile Version heardThrough = Version.ZERO;
+    /** No loss after this has been heard of, and each will be. Null before the watch has begun. */
+    private @Nullable Version quietSince;
+
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
     /** How many accepted logins have each password. */
     private final Map<PasswordInUse, Use> inUse = new ConcurrentHashMap<>();
@@ -92,14 +101,14 @@ public final class Logins implements AutoCloseable {
             PasswordChecks passwords,
             Consumer<Set<String>> onNewRows,
             Times times,
-            Executor oneThread) {
-        this.thread = new TaskThread(oneThread);
+            TaskThread thread) {
+        this.thread = thread;
         this.reads = new BatchedReads<>(table, this::onAnswer, accounts.keySet(), thread);
         this.latestRead = latestRead;
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
-        this.unread = new ReadDeadlines(times.read, System.nanoTime());
+        this.unread = new ReadDeadlines(times.read, thread.nanoTime());
         thread.after(times.round, this::stepRound);
     }
 
@@ -166,20 +175,107 @@ public final class Logins implements AutoCloseable {
                         .map(use -> use.rolesBy(account.row)));
     }
 
+    /** Its first client, or one of another cluster, has begun to watch the users. */
+    void onNewClient(Twinlog db, Users users) {
+        users.forgetReads();
+        history = new UserHistory(db, users.table(), thread);
+        thread.execute(() -> {
+            heardThrough = Version.ZERO;
+            quietSince = null;
+        });
+    }
+
+    void onUsersThrough(Version version) {
+        thread.execute(() -> {
+            heardThrough = version;
+            quietSince = Objects.requireNonNullElse(quietSince, version);
+        });
+    }
+
+    /** For the {@link Resumption} of a login that has not been revoked. */
+    Version userVersionOf(Login login) {
+        return BinaryOperator.<Version>maxBy(Version::compareTo).apply(login.firstReadBy, heardThrough);
+    }
+
+    /** Fails with {@link Denied} if a change since the resumption was made has ended it. The present row must have accepted the login. */
+    CompletableFuture<?> checkMissedChanges(Login login, Resumption earlier) {
+        return CompletableFuture.completedFuture(Objects.requireNonNull(history))
+                .thenComposeAsync(known -> known.hasEnded(earlier, backdate(login, earlier)), thread)
+                .thenAccept(hasEnded -> {
+                    if (hasEnded) {
+                        throw new Denied(
+                                Denied.Reason.BAD_USER,
+                                "the user lost something that the connection needs, or the change log is too short to tell");
+                    }
+                });
+    }
+
+    /**
+     * Lets news end a resumed login from as early as possible, and returns that version. The log is needed only up to there, so a
+     * wave of resumptions waits for one poll of it.
+     */
+    private Version backdate(Login login, Resumption earlier) {
+        if (quietSince != null) {
+            Version known = Collections.max(List.of(quietSince, UserHistory.sinceOf(earlier)));
+            login.firstReadBy = Collections.min(List.of(known, login.firstReadBy));
+        }
+        return login.firstReadBy;
+    }
+
+    /** That ends the logins from before it, even if it has been undone. */
+    void onLoss(UserLoss loss) {
+        thread.execute(() -> {
+            quietSince = loss.version();
+            applyAfterARead(loss);
+        });
+    }
+
+    /** A will needs the present row, and so does a password that another hash accepts now. */
+    private void applyAfterARead(UserLoss loss) {
+        if (!accounts.containsKey(loss.user())) {
+            return;
+        }
+        var unused = reads.read(loss.user(), true).whenComplete((row, error) -> {
+            if (error != null) {
+                applyAfterARead(loss);
+                return;
+            }
+            for (Login login : acceptedBefore(loss.user(), loss.version())) {
+                boolean keepsItsHash = login.grant != null && login.grant.isBackedBy(row);
+                if (loss.ends(login.clientId, keepsItsHash ? login.hashFingerprint() : "")) {
+                    refuse(login, Verdict.BAD_USER);
+                }
+            }
+        });
+    }
+
+    /** The watch on the users has missed the changes between these. If the log lacks them too, any login may have ended. */
+    void afterGap(Version since, Version until) {
+        thread.execute(() -> quietSince = until);
+        Objects.requireNonNull(history)
+                .recall(
+                        since,
+                        until,
+                        this::applyAfterARead,
+                        () -> List.copyOf(accounts.keySet())
+                                .forEach(user -> applyAfterARead(UserLoss.ofAll(user, until))));
+    }
+
+    private List<Login> acceptedBefore(String user, Version version) {
+        Account account = accounts.get(user);
+        return Chain.copy(account == null ? null : account.logins).stream()
+                .filter(login ->
+                        login.grant != null && login.kind != Kind.OBSERVER && login.firstReadBy.compareTo(version) < 0)
+                .toList();
+    }
+
     void onChange(String user) {
         thread.execute(() -> reads.readAgain(user, true));
     }
 
     /** The user was disabled or deleted. That ends its earlier logins, even if it is back by the next read. */
     void onRemoval(String user, Version at) {
-        thread.execute(() -> {
-            Account account = accounts.get(user);
-            for (Login login : Chain.copy(account == null ? null : account.logins)) {
-                if (login.grant != null && login.kind != Kind.OBSERVER && login.firstReadBy.compareTo(at) < 0) {
-                    refuse(login, Verdict.BAD_USER, User.DISABLED);
-                }
-            }
-        });
+        thread.execute(() -> acceptedBefore(user, at).forEach(login -> refuse(login, Verdict.BAD_USER, User.DISABLED)));
     }
 
     /**
@@ -226,9 +322,9 @@ public final class Logins implements AutoCloseable {
 
     private void check(Login login) {
         Account account = enter(login);
-        unread.add(login, System.nanoTime());
+        unread.add(login, thread.nanoTime());
         failOverdueReads();
-        var unused = reads.read(login.user, true).whenComplete((row, error) -> {
+        var unused = reads.read(account.user, true).whenComplete((row, error) -> {
             if (error != null) {
                 fail(login, error);
             } else {
@@ -240,7 +336,7 @@ public final class Logins implements AutoCloseable {
 
     private void failOverdueReads() {
         unread.takeOverdue(
-                        System.nanoTime(), login -> fail(login, new TimeoutException("Twinlog did not answer in time")))
+                        thread.nanoTime(), login -> fail(login, new TimeoutException("Twinlog did not answer in time")))
                 .ifPresent(this::setTimer);
     }
 
@@ -260,7 +356,7 @@ public final class Logins implements AutoCloseable {
     }
 
     private void onAnswer(List<String> users, List<User> rows) {
-        unread.onAnswer(System.nanoTime());
+        unread.onAnswer(thread.nanoTime());
         Map<String, User> former = new HashMap<>();
         Set<String> changed = new HashSet<>();
         for (int i = 0; i < users.size(); i++) {
@@ -416,6 +512,7 @@ public final class Logins implements AutoCloseable {
         } else {
             login.rights = login.computeRights();
         }
+        login.refusal = causeOfRefusal(row, login.grant != null || login.kind == Kind.SAME_HASH);
         remove(login);
         login.grant = null;
         login.isExternal = false;
@@ -423,6 +520,14 @@ public final class Logins implements AutoCloseable {
         if (listener != null) {
             Callbacks.run(listener::onRevoked);
         }
+    }
+
+    private static Cause causeOfRefusal(User row, boolean wasAccepted) {
+        return switch (row.state()) {
+            case MISSING -> wasAccepted ? Cause.USER_DISABLED : Cause.UNKNOWN_USER;
+            case DISABLED -> Cause.USER_DISABLED;
+            case ENABLED -> wasAccepted ? Cause.USER_CHANGED : Cause.WRONG_PASSWORD;
+        };
     }
 
     private void remove(Login login) {

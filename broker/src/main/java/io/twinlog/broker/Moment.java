@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A version with the ID of its cluster, so that it keeps its meaning through a restore. It is written {@code CLUSTER@VERSION}. */
 record Moment(long cluster, Version version) {
+    /** No cluster has this ID. */
+    static final Moment BEFORE_ALL = new Moment(0, Version.ZERO);
+
     static Optional<Moment> parse(@Nullable String text) {
         String[] parts = String.valueOf(text).split("@", -1);
         try {

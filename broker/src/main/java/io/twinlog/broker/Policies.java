@@ -12,8 +12,8 @@ import io.twinlog.broker.policy.TopicPattern;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
-import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
@@ -118,10 +118,16 @@ public final class Policies {
 
     /** The first topic that is allowed to anybody confines all users, so that none gains by losing a role or a row. */
     public Version add(Twinlog db, Subject subject, Set<TopicList> lists, List<TopicPattern> topics) {
+        return add(db, subject, lists, topics, tx -> {});
+    }
+
+    /** @param guard runs first in the same transaction, and may throw */
+    public Version add(
+            Twinlog db, Subject subject, Set<TopicList> lists, List<TopicPattern> topics, Consumer<Transaction> guard) {
         return db.transact(tx -> {
+                    guard.accept(tx);
                     Optional<Row> row = tx.getForUpdate(table, key(subject));
-                    if (lists.stream().anyMatch(TopicList::allows)
-                            && !read(tx.get(table, key(Subject.ALL))).confines()) {
+                    if (lists.stream().anyMatch(TopicList::allows) && !confineAll(tx)) {
                         tx.upsert(
                                 table,
                                 key(Subject.ALL)
@@ -146,7 +152,13 @@ public final class Policies {
 
     /** Changes nothing unless each topic is in one of the lists. */
     public Version remove(Twinlog db, Subject subject, Set<TopicList> lists, List<String> topics) {
+        return remove(db, subject, lists, topics, tx -> {});
+    }
+
+    public Version remove(
+            Twinlog db, Subject subject, Set<TopicList> lists, List<String> topics, Consumer<Transaction> guard) {
         return db.transact(tx -> {
+                    guard.accept(tx);
                     Optional<Row> row = tx.getForUpdate(table, key(subject));
                     Set<String> missing = new LinkedHashSet<>(topics);
                     for (TopicList list : lists) {
@@ -169,20 +181,21 @@ public final class Policies {
 
     /** @param most null for no limit */
     public Version limit(Twinlog db, Subject subject, @Nullable Long most) {
-        Steps steps = new Steps();
-        (most == null
-                        ? steps.update(table, key(subject).and(MAX_CONNECTIONS, Value.NULL))
-                        : steps.upsert(table, key(subject).and(MAX_CONNECTIONS, most.longValue())))
-                .quiet();
-        return db.run(steps).version();
+        return limit(db, subject, most, tx -> {});
+    }
+
+    public Version limit(Twinlog db, Subject subject, @Nullable Long most, Consumer<Transaction> guard) {
+        return db.transact(tx -> {
+                    guard.accept(tx);
+                    return most == null
+                            ? tx.update(table, key(subject).and(MAX_CONNECTIONS, Value.NULL))
+                            : tx.upsert(table, key(subject).and(MAX_CONNECTIONS, most.longValue()));
+                })
+                .version();
     }
 
     /** @param only null for all subjects */
-    public Stream<Row> rows(Twinlog db, @Nullable Subject only) {
-        return db.reads().list(scan(table, only));
-    }
-
-    static Scan scan(String bySubject, @Nullable Subject only) {
+    public static Scan scan(String bySubject, @Nullable Subject only) {
         return Scan.of(bySubject).prefix(only == null ? Columns.NONE : key(only));
     }
 
@@ -195,6 +208,10 @@ public final class Policies {
     /** Whether every user has only the topics that are allowed to it. */
     public boolean confineAll(Twinlog db) {
         return read(db.get(table, key(Subject.ALL))).confines();
+    }
+
+    public boolean confineAll(Transaction tx) {
+        return read(tx.get(table, key(Subject.ALL))).confines();
     }
 
     private static Columns key(Subject subject) {

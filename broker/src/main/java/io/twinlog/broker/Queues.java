@@ -59,6 +59,9 @@ public final class Queues implements AutoCloseable {
     /** In place of a user that was not recorded. */
     public static final String UNKNOWN_USER = "";
 
+    /** When the row of the last deletion was to expire. A successor keeps it, since it tells the cluster's time of that deletion. */
+    private static final String DELETION_DEADLINE = "deletionDeadline";
+
     private static final Expression NULL = value(Value.NULL);
 
     /** The broker's own queues. It is called on one thread, and may block. */
@@ -69,18 +72,22 @@ public final class Queues implements AutoCloseable {
     }
 
     /**
-     * A broker of 0.6.0 writes only the definition, so its user is {@link #UNKNOWN_USER}.
+     * A row that 0.6.0 stored has only the definition, so its user is {@link #UNKNOWN_USER}.
      *
      * @param definition null if the queue was deleted
      * @param user the one that declared it, or null for an operator
      * @param deletedFrom the address that a deleted queue had
      * @param deletions how often the name has been deleted, which tells a queue from a successor with the same definition
+     * @param cluster the one whose count that is
+     * @param lastDeletedAt by that cluster's time, if it was recorded
      */
     public record Entry(
             @Nullable String definition,
             @Nullable String user,
             @Nullable String deletedFrom,
-            long deletions) {}
+            long deletions,
+            long cluster,
+            @Nullable Long lastDeletedAt) {}
 
     /** The connection that asks to own a queue. */
     public record Applicant(@Nullable String user, String address, Listener listener) {}
@@ -93,9 +100,11 @@ public final class Queues implements AutoCloseable {
     private final Set<String> changed = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
     private volatile @Nullable Registry owners;
+    private volatile @Nullable ClusterTime time;
 
     // These belong to the thread.
     private @Nullable Twinlog watched;
+    private boolean keepsTime;
     private final Set<String> problems = new HashSet<>();
 
     public Queues(Broker broker, Local local) {
@@ -127,7 +136,8 @@ public final class Queues implements AutoCloseable {
                                 .add("user", STRING)
                                 .add("deletedFrom", STRING)
                                 .add("deletedAt", INT64)
-                                .add("deletions", INT64)))
+                                .add("deletions", INT64)
+                                .add(DELETION_DEADLINE, INT64)))
                 .thenCompose(created -> ownersIn(db, tables, "").createTablesAsync());
     }
 
@@ -147,18 +157,19 @@ public final class Queues implements AutoCloseable {
 
     /** Gives the definition that the row had. */
     private static Expression put(Steps steps, String table, Expression queue, Expression definition, Expression user) {
-        return count(
-                steps,
-                table,
-                queue,
-                0,
-                steps.put(
-                        table, with("name", queue).and("definition", definition).and("user", user)));
+        RowStep put = steps.put(
+                table, with("name", queue).and("definition", definition).and("user", user));
+        return count(steps, table, queue, 0, put, put.column(DELETION_DEADLINE));
     }
 
     /** Carries the count of deletions over a put. Gives the definition that the row had. */
-    private static Expression count(Steps steps, String table, Expression queue, long more, RowStep put) {
-        steps.update(table, with("name", queue).and("deletions", sum(put.quiet().column("deletions"), value(more))))
+    private static Expression count(
+            Steps steps, String table, Expression queue, long more, RowStep put, Expression deadline) {
+        steps.update(
+                        table,
+                        with("name", queue)
+                                .and("deletions", sum(put.quiet().column("deletions"), value(more)))
+                                .and(DELETION_DEADLINE, deadline))
                 .quiet();
         return put.column("definition");
     }
@@ -231,7 +242,8 @@ public final class Queues implements AutoCloseable {
                         table,
                         with("name", queue).and("deletedFrom", address).and("deletedAt", System.currentTimeMillis()))
                 .ttl(DELETION_IS_KEPT);
-        Expression former = count(steps, table, value(queue), 1, put);
+        Expression deadline = steps.get(table, with("name", queue)).quiet().column(Table.TTL);
+        Expression former = count(steps, table, value(queue), 1, put, deadline);
         requireNoneBut(value(Rows.valueOf(definition)), steps, former);
         return broker.db().runAsync(steps).exceptionallyCompose(Queues::explain);
     }
@@ -246,14 +258,46 @@ public final class Queues implements AutoCloseable {
 
     /** Empty if the queue is not shared. */
     public CompletableFuture<Optional<Entry>> read(String queue) {
-        return broker.db()
-                .reads()
+        Twinlog db = broker.db();
+        return db.reads()
                 .getAsync(table, with("name", queue))
                 .thenApply(found -> found.map(row -> new Entry(
                         Rows.text(row, "definition"),
                         Rows.has(row, "deletions") ? Rows.text(row, "user") : UNKNOWN_USER,
                         Rows.text(row, "deletedFrom"),
-                        Rows.has(row, "deletions") ? row.getLong("deletions") : 0)));
+                        Rows.has(row, "deletions") ? row.getLong("deletions") : 0,
+                        db.clusterId(),
+                        Rows.has(row, DELETION_DEADLINE)
+                                ? row.getLong(DELETION_DEADLINE) - DELETION_IS_KEPT.toMillis()
+                                : null)));
+    }
+
+    /** Has the cluster's time read now, and every second from now on. Call it from {@link Local#reconcile}. */
+    public void keepTime() {
+        if (!keepsTime) {
+            readTime();
+            keepsTime = true;
+        }
+    }
+
+    /** The latest reading. It is empty until {@link #keepTime} has been called. */
+    public Optional<ClusterTime> time() {
+        return Optional.ofNullable(time);
+    }
+
+    private void readTime() {
+        Twinlog db = broker.db();
+        Table known = db.tables().lastKnownSchema().find(table).orElseThrow();
+        if (!known.expires()) {
+            // A cluster's time outlasts a reset only if one of its disk tables can have rows that expire.
+            Steps steps = new Steps();
+            steps.put(table, with("name", "")).ttl(DELETION_IS_KEPT).quiet();
+            steps.delete(table, with("name", "")).quiet();
+            db.run(steps);
+        }
+        long nanos = System.nanoTime();
+        long millis = System.currentTimeMillis();
+        time = new ClusterTime(db.clusterId(), db.tables().expiryTimeMillis(known), nanos, millis);
     }
 
     /**
@@ -284,6 +328,9 @@ public final class Queues implements AutoCloseable {
         }
         for (String queue : List.copyOf(changed)) {
             reconcile(queue);
+        }
+        if (keepsTime) {
+            attempt("The cluster's time cannot be read", this::readTime);
         }
     }
 

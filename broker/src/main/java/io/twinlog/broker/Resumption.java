@@ -1,5 +1,6 @@
 package io.twinlog.broker;
 
+import io.twinlog.protocol.Version;
 import io.twinlog.registry.Standing;
 import java.util.Objects;
 import java.util.Set;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectedAt milliseconds since 1970
  * @param hashFingerprint stands for the hash that accepted the password
+ * @param userVersion no change of the user up to this version has ended the connection. Null in a ticket of release 0.7
  */
 public record Resumption(
         Standing standing,
@@ -17,7 +19,8 @@ public record Resumption(
         @Nullable String tenant,
         @Nullable String address,
         long connectedAt,
-        String hashFingerprint) {
+        String hashFingerprint,
+        @Nullable Version userVersion) {
     public String user() {
         return Objects.requireNonNull(standing.claimant()).user();
     }

@@ -1,33 +1,37 @@
 package io.twinlog.broker;
 
+import static io.twinlog.broker.SessionRows.BATCH;
 import static io.twinlog.broker.UnlistedSessions.ANY_CLIENT;
 import static io.twinlog.client.Columns.with;
-import static io.twinlog.client.Terms.not;
 
-import io.twinlog.client.Columns;
 import io.twinlog.client.Page;
-import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
-import io.twinlog.client.Transaction;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,8 +43,8 @@ import org.slf4j.LoggerFactory;
  * always writes.
  */
 public final class SessionAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionAudit.class);
     private static final int PAGE_ROWS = 1000;
-    private static final int BATCH_ROWS = 64;
     private static final long PAUSE_MILLIS = 250;
 
     private static final long SHORTEST_REST_MILLIS = 60_000;
@@ -48,7 +52,7 @@ public final class SessionAudit {
     /** So each broker reads under 100 lasting rows a second on average, however many there are. */
     private static final long REST_MILLIS_PER_ROW = 10;
 
-    /** One call of {@link #run} or {@link #forgetEnded}, with what it returns. */
+    /** One call of {@link #run} or {@link #check}, with what it returns. */
     @FunctionalInterface
     public interface Pass {
         long run() throws InterruptedException;
@@ -61,22 +65,35 @@ public final class SessionAudit {
          * The stamp of the ID's session, or empty text if that has none. Null if the broker has neither a session for the ID nor a
          * connection that has asked for it.
          *
-         * @param isPlain whether the table knows neither of a stamp inside that session, nor of its end
+         * @param isPlain whether the table knows neither of that session's stamp, nor of its end
          */
         @Nullable
         String stampOf(String clientId, boolean isPlain);
     }
 
+    /** Looks up one session, while the broker's list is awaited. */
+    @FunctionalInterface
+    public interface Finder {
+        /** Gives the stamp of the ID's session, empty text if that has none, or nothing if there is no session. It must not block. */
+        CompletableFuture<Optional<String>> stampOf(String clientId);
+    }
+
     private final Broker broker;
-    private final String table;
+    private final String tables;
+    private final MovedSessions moves;
+    private final AuditedRows audited;
     private final Set<String> forgetting = ConcurrentHashMap.newKeySet();
-    private boolean lastRunFinished;
-    /** The ID of the cluster in which {@link #run} last finished, or zero. */
+    private final AtomicInteger unfinishedScans = new AtomicInteger();
+    private final AtomicReference<@Nullable Finder> finder = new AtomicReference<>();
+    private volatile boolean lastScanFinished;
+    /** The ID of the cluster in which it last listed everything, or zero. */
     private volatile long listedIn;
 
     SessionAudit(Broker broker, String tables) {
         this.broker = broker;
-        this.table = Sessions.definition(tables).name();
+        this.tables = tables;
+        this.moves = new MovedSessions(broker);
+        this.audited = new AuditedRows(broker);
     }
 
     boolean isForgetting(String clientId) {
@@ -97,10 +114,7 @@ public final class SessionAudit {
                     if (rest < SHORTEST_REST_MILLIS) {
                         afterFailure = 2 * rest;
                     } else if (!Thread.currentThread().isInterrupted()) {
-                        LoggerFactory.getLogger(SessionAudit.class)
-                                .warn(
-                                        "The records of stored sessions stay as they are for now: {}",
-                                        failure.toString());
+                        LOG.warn("The records of stored sessions stay as they are for now: {}", failure.toString());
                     }
                 }
                 if (isReplacedWithin(attachment, ThreadLocalRandom.current().nextLong(rest, 2 * rest))) {
@@ -122,6 +136,83 @@ public final class SessionAudit {
     }
 
     /**
+     * Gives a stamp for each of these sessions, which have none. Store each if its session still has none, and then list them. A session
+     * whose owner the table does not know gets a stamp that says so.
+     */
+    public Map<String, String> stampsFor(List<String> clientIds) {
+        return broker.db().threads().await(() -> stampsForAsync(clientIds, List.of()));
+    }
+
+    /** @param sharing the other brokers that keep their sessions in the same store */
+    public CompletableFuture<Map<String, String>> stampsForAsync(List<String> clientIds, Collection<String> sharing) {
+        SessionRows rows = rows();
+        return rows.db()
+                .reads()
+                .versionAsync()
+                .thenCompose(version -> rows.read(clientIds).thenApply(found -> {
+                    Moment now = new Moment(rows.db().clusterId(), version);
+                    Map<String, String> stamps = new LinkedHashMap<>();
+                    found.forEach((clientId, row) -> stamps.put(
+                            clientId, ruleFor(row, sharing).stampAtJoin(now).toString()));
+                    warnOfOwnerless(stamps.values());
+                    return stamps;
+                }));
+    }
+
+    private void warnOfOwnerless(Collection<String> stamps) {
+        long count = stamps.stream()
+                .flatMap(stamp -> SessionStamp.parse(stamp).stream())
+                .filter(SessionStamp::isOwnerless)
+                .count();
+        if (count > 0) {
+            LOG.warn(
+                    "{} stored sessions have no known owner. Their client IDs are refused unless you have run: twinlog sessions assign",
+                    count);
+        }
+    }
+
+    /** What has become of a session, by a fresh read. Keep this broker's connections from the ID until you have acted on it. */
+    public CompletableFuture<Fate> fateOf(String clientId, String stamp, Collection<String> sharing) {
+        return rows().read(clientId)
+                .thenApply(row -> ruleFor(row, sharing).fateAtRest(SessionRule.Stored.of(stamp, false)));
+    }
+
+    /**
+     * Tells of each listed session whose device may have moved to another store, at once or in the next pass. Ask for its {@linkplain
+     * #fateOf fate} then.
+     *
+     * @param onMoved must not block
+     * @return ends the news
+     */
+    public Runnable followMoves(Collection<String> sharing, Consumer<String> onMoved) {
+        return moves.follow(sharing, onMoved);
+    }
+
+    /**
+     * Lets other brokers ask about single client IDs, which they would otherwise refuse until this one has listed all its sessions.
+     *
+     * @return ends that
+     */
+    public Runnable findWith(Finder inStore) {
+        finder.set(inStore);
+        return () -> finder.compareAndSet(inStore, null);
+    }
+
+    /** Gives whether the table now has this broker's session for the ID, if there is one. */
+    CompletableFuture<Boolean> listOnRequest(String clientId) {
+        Finder inStore = finder.get();
+        SessionRows rows = rows();
+        return inStore == null
+                ? CompletableFuture.completedFuture(false)
+                : inStore.stampOf(clientId)
+                        .thenCompose(stamp -> when(
+                                stamp.isPresent(),
+                                () -> audited.correct(
+                                        rows, List.of(clientId), (id, isPlain) -> stamp.get(), Runnable::run)))
+                        .thenApply(listed -> true);
+    }
+
+    /**
      * Records sessions that the broker may have stored without an admission.
      *
      * @param isComplete whether all its sessions are now listed. Until then, a clean start of any ID leaves it a mark on disk
@@ -132,17 +223,55 @@ public final class SessionAudit {
 
     /** The same, for a broker that keeps stamps. They say whose the sessions are. */
     public void list(List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
+        var unused = broker.db().threads().await(() -> listAsync(clientIds, isComplete, stampOf));
+    }
+
+    /** @param stampOf must not block */
+    public CompletableFuture<Boolean> listAsync(
+            List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
+        return listAsync(clientIds, isComplete, stampOf, List.of());
+    }
+
+    /** @param sharing the other brokers that keep their sessions in the same store */
+    public CompletableFuture<Boolean> listAsync(
+            List<String> clientIds,
+            boolean isComplete,
+            Function<String, @Nullable String> stampOf,
+            Collection<String> sharing) {
+        SessionRows rows = rows();
+        return list(rows, clientIds, isComplete, stampOf, Runnable::run)
+                .thenCompose(listed -> when(isComplete, () -> new SessionStores(rows.db(), tables).noteShared(sharing)))
+                .thenApply(noted -> true);
+    }
+
+    private CompletableFuture<Boolean> list(
+            SessionRows rows,
+            List<String> clientIds,
+            boolean isComplete,
+            Function<String, @Nullable String> stampOf,
+            Executor thread) {
         Witness present = witness(clientId -> true, stampOf);
         List<String> keys = clientIds.stream()
                 .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
                 .toList();
-        if (!isComplete || keys.size() > BATCH_ROWS) {
-            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> "");
-        }
-        inBatches(keys, batch -> correct(listIfNew(batch, present), present));
-        if (isComplete) {
-            correct(List.of(ANY_CLIENT), (clientId, isPlain) -> null);
-        }
+        SessionStores stores = new SessionStores(rows.db(), tables);
+        return when(!isComplete && keys.isEmpty(), () -> stores.noteUnlisted(broker.name()))
+                .thenCompose(noted -> when(
+                        !isComplete || keys.size() > BATCH,
+                        () -> audited.correct(rows, List.of(ANY_CLIENT), (clientId, isPlain) -> "", thread)))
+                .thenCompose(announced -> SessionRows.inBatches(
+                        keys,
+                        batch -> audited.listIfNew(rows, batch, present, thread)
+                                .thenCompose(wrong -> audited.correct(rows, wrong, present, thread))))
+                .thenCompose(listed -> when(
+                        isComplete,
+                        () -> audited.correct(rows, List.of(ANY_CLIENT), (clientId, isPlain) -> null, thread)
+                                .thenCompose(withdrawn -> stores.noteListed(broker.name()))))
+                .thenApply(done -> true);
+    }
+
+    private static CompletableFuture<?> when(boolean isDue, Supplier<CompletableFuture<?>> step) {
+        return isDue ? step.get() : CompletableFuture.completedFuture(true);
     }
 
     private static Witness witness(Predicate<String> isPresent, Function<String, @Nullable String> stampOf) {
@@ -164,153 +293,143 @@ public final class SessionAudit {
     /** The same, for a broker that keeps stamps. They say whose the sessions are. */
     public long run(Set<String> lasting, Predicate<String> isPresent, Function<String, @Nullable String> stampOf)
             throws InterruptedException {
-        Set<String> unlisted = new HashSet<>(lasting);
-        // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
-        if (lasting.size() <= BATCH_ROWS) {
-            list(List.copyOf(lasting), true, stampOf);
-        } else if (!seemListed(lasting)
-                || (listedIn != 0 && listedIn != broker.db().clusterId())) {
-            list(List.of(), false);
-        }
-        long clusterId = broker.db().clusterId();
-        long rows = forget(witness(isPresent, stampOf), unlisted::remove);
-        list(List.copyOf(unlisted), true, stampOf);
-        listedIn = clusterId;
-        return rows;
+        return CallersThread.await(thread -> runAsync(lasting, isPresent, stampOf, thread));
     }
 
-    private boolean seemListed(Set<String> clientIds) {
-        Stream<String> sample = clientIds.stream().filter(Rows::fitsAKey).limit(BATCH_ROWS);
-        return sample.filter(this::isListed).count() >= BATCH_ROWS / 2;
+    /** @param thread on which to ask the broker */
+    public CompletableFuture<Long> runAsync(
+            Set<String> lasting,
+            Predicate<String> isPresent,
+            Function<String, @Nullable String> stampOf,
+            Executor thread) {
+        SessionRows rows = rows();
+        Set<String> unlisted = new TreeSet<>(lasting);
+        // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
+        CompletableFuture<?> announced = lasting.size() <= BATCH
+                ? list(rows, List.copyOf(unlisted), true, stampOf, thread)
+                : seemListed(rows, unlisted)
+                        .thenCompose(seem -> when(!seem, () -> list(rows, List.of(), false, stampOf, thread)));
+        return announced
+                .thenCompose(done -> forget(rows, witness(isPresent, stampOf), unlisted::remove, thread))
+                .thenCompose(kept -> list(rows, List.copyOf(unlisted), true, stampOf, thread)
+                        .thenApply(listed -> {
+                            listedIn = rows.db().clusterId();
+                            return kept;
+                        }));
     }
 
     /** A row from before a restore says nothing of the sessions that its backup lacks. */
-    private boolean isListed(String clientId) {
-        return broker.db()
-                .reads()
-                .get(table, with("client", clientId))
-                .filter(row ->
-                        lists(row) && !Sessions.isRestored(row, broker.db().clusterId()))
-                .isPresent();
+    private CompletableFuture<Boolean> seemListed(SessionRows rows, Set<String> clientIds) {
+        long cluster = rows.db().clusterId();
+        Steps steps = new Steps();
+        List<RowStep> sample = clientIds.stream()
+                .filter(Rows::fitsAKey)
+                .limit(BATCH)
+                .map(clientId -> steps.get(rows.table(), with("client", clientId)))
+                .toList();
+        return rows.db()
+                .runAsync(steps)
+                .thenApply(found -> (listedIn == 0 || listedIn == cluster)
+                        && sample.stream()
+                                        .flatMap(step -> found.row(step).stream())
+                                        .filter(row -> rows.holdersIn(row).has(broker.name())
+                                                && !Sessions.isRestored(row, cluster))
+                                        .count()
+                                >= BATCH / 2);
     }
 
-    /** Like {@link #run}, for a broker that cannot list its sessions. It asks only about those that are marked or stamped. */
-    public long forgetEnded(Predicate<String> isPresent) throws InterruptedException {
-        return check((clientId, isPlain) -> isPlain || isPresent.test(clientId) ? "" : null);
-    }
-
-    /** Like {@link #forgetEnded}, but it asks about every session that the table lists for this broker. */
+    /** Like {@link #run}, for a broker that cannot list its sessions. It asks about every one that the table lists for it. */
     public long check(Witness witness) throws InterruptedException {
-        return forget(witness, clientId -> {});
+        return CallersThread.await(thread -> forget(rows(), witness, clientId -> {}, thread));
     }
 
-    private synchronized long forget(Witness witness, Consumer<String> onListed) throws InterruptedException {
-        if (lastRunFinished) {
+    private CompletableFuture<Long> forget(
+            SessionRows rows, Witness witness, Consumer<String> onListed, Executor thread) {
+        moves.watch();
+        if (unfinishedScans.getAndIncrement() == 0 && lastScanFinished) {
             forgetting.clear();
         }
-        lastRunFinished = false;
-        long kept = 0;
-        for (Scan scan = Scan.of(table).limit(PAGE_ROWS); scan != null; ) {
-            Page page = broker.db().reads().scan(scan);
+        lastScanFinished = false;
+        CompletableFuture<Long> kept = new CompletableFuture<>();
+        new TableScan(rows, witness, onListed, thread, kept)
+                .goOn(Scan.of(rows.table()).limit(PAGE_ROWS), 0);
+        return kept.whenComplete((count, error) -> {
+            lastScanFinished = error == null;
+            unfinishedScans.decrementAndGet();
+        });
+    }
+
+    /** One pass over the table, which corrects the rows that list this broker. */
+    private final class TableScan {
+        private final SessionRows rows;
+        private final Witness witness;
+        private final Consumer<String> onListed;
+        private final Executor thread;
+        private final CompletableFuture<Long> outcome;
+
+        TableScan(
+                SessionRows rows,
+                Witness witness,
+                Consumer<String> onListed,
+                Executor thread,
+                CompletableFuture<Long> outcome) {
+            this.rows = rows;
+            this.witness = witness;
+            this.onListed = onListed;
+            this.thread = thread;
+            this.outcome = outcome;
+        }
+
+        void goOn(Scan scan, long keptBefore) {
+            var unused = rows.db()
+                    .reads()
+                    .scanAsync(scan)
+                    .thenComposeAsync(
+                            page -> {
+                                List<String> wrong = wrongIn(page);
+                                forgetting.addAll(wrong);
+                                long kept = keptBefore + page.rows().size() - wrong.size();
+                                return audited.correct(rows, wrong, witness, thread)
+                                        .thenCompose(done -> after(page, scan, kept));
+                            },
+                            thread)
+                    .exceptionally(outcome::completeExceptionally);
+        }
+
+        private CompletableFuture<Boolean> after(Page page, Scan scan, long kept) {
+            return !page.more()
+                    ? CompletableFuture.completedFuture(outcome.complete(kept))
+                    : Rows.after(rows.db(), TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS))
+                            .thenApply(later -> {
+                                goOn(page.next(scan), kept);
+                                return true;
+                            });
+        }
+
+        private List<String> wrongIn(Page page) {
             List<String> wrong = new ArrayList<>();
             for (Row row : page.rows()) {
                 String clientId = row.getString("client");
-                Holders listed = holdersIn(row);
+                Holders listed = rows.holdersIn(row);
                 if (!clientId.equals(ANY_CLIENT) && listed.has(broker.name())) {
                     onListed.accept(clientId);
-                    String stamp = witness.stampOf(clientId, isPlain(listed));
-                    if (stamp == null || !afterFinding(listed, stamp).equals(listed)) {
+                    moves.tellIfMoved(clientId, listed);
+                    String stamp = witness.stampOf(clientId, audited.isPlain(listed));
+                    if (!"".equals(stamp) && !audited.corrected(listed, stamp).equals(listed)) {
                         wrong.add(clientId);
                     }
                 }
             }
-            forgetting.addAll(wrong);
-            correct(wrong, witness);
-            kept += page.rows().size() - wrong.size();
-            scan = page.more() ? page.next(scan) : null;
-            Thread.sleep(page.more() ? PAUSE_MILLIS : 0);
-        }
-        lastRunFinished = true;
-        return kept;
-    }
-
-    /** Lists those that have no row, in one call. Returns those whose rows must be corrected. */
-    private List<String> listIfNew(List<String> clientIds, Witness present) {
-        Steps steps = new Steps();
-        Map<String, RowStep> rows = new HashMap<>();
-        for (String clientId : clientIds) {
-            RowStep row = steps.get(table, with("client", clientId));
-            steps.when(
-                    not(row.found()),
-                    () -> steps.put(table, rowOf(clientId, corrected(clientId, Holders.NONE, present)))
-                            .quiet());
-            rows.put(clientId, row);
-        }
-        Result result = broker.db().run(steps);
-        rows.entrySet()
-                .removeIf(row -> result.row(row.getValue())
-                        .map(this::holdersIn)
-                        .map(listed -> corrected(row.getKey(), listed, present).equals(listed))
-                        .orElse(true));
-        return List.copyOf(rows.keySet());
-    }
-
-    private boolean lists(Row row) {
-        return holdersIn(row).has(broker.name());
-    }
-
-    private Holders holdersIn(Row row) {
-        return Sessions.holdersIn(row, broker.db().clusterId());
-    }
-
-    private Columns rowOf(String clientId, Holders holders) {
-        return Sessions.rowOf(clientId, holders, broker.db().clusterId());
-    }
-
-    private static void inBatches(List<String> clientIds, Consumer<List<String>> action) {
-        for (int first = 0; first < clientIds.size(); first += BATCH_ROWS) {
-            action.accept(clientIds.subList(first, Math.min(first + BATCH_ROWS, clientIds.size())));
+            return wrong;
         }
     }
 
-    private boolean isPlain(Holders listed) {
-        return !listed.isStaleOn(broker.name()) && !listed.isStampedOn(broker.name());
+    private SessionRule ruleFor(Holders row, Collection<String> sharing) {
+        return new SessionRule(
+                row, Sessions.storeOf(broker.name(), sharing), broker.db().clusterId());
     }
 
-    private Holders afterFinding(Holders listed, String stamp) {
-        return listed.afterFinding(broker.name(), stamp, broker.db().clusterId());
-    }
-
-    private Holders corrected(String clientId, Holders listed, Witness witness) {
-        String stamp = witness.stampOf(clientId, isPlain(listed));
-        if (stamp == null) {
-            return listed.without(broker.name());
-        }
-        boolean isKnown = !stamp.isEmpty() && listed.has(broker.name());
-        return afterFinding(isKnown ? listed : listed.with(broker.name()), stamp);
-    }
-
-    private void correct(List<String> clientIds, Witness witness) {
-        inBatches(
-                clientIds,
-                batch -> broker.db().transact(transaction -> {
-                    batch.forEach(clientId -> correct(transaction, clientId, witness));
-                    return true;
-                }));
-    }
-
-    private void correct(Transaction transaction, String clientId, Witness witness) {
-        Holders listed = transaction
-                .get(table, with("client", clientId))
-                .map(this::holdersIn)
-                .orElse(Holders.NONE);
-        Holders next = corrected(clientId, listed, witness);
-        if (next.equals(listed)) {
-            return;
-        } else if (next.isEmpty()) {
-            transaction.delete(table, with("client", clientId));
-        } else {
-            transaction.upsert(table, rowOf(clientId, next));
-        }
+    private SessionRows rows() {
+        return new SessionRows(broker.db(), tables);
     }
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param owner stands for the user's name, in characters that a topic may have
  */
 record SessionStamp(Moment began, String owner) {
+    /** In place of an owner that is unknown. */
+    static final String NOBODY = "?";
+
     private static final int OWNER_CHARS = 32;
 
     static SessionStamp of(Moment began, String user) {
@@ -27,6 +30,10 @@ record SessionStamp(Moment began, String owner) {
         return parts.length == 2
                 ? Moment.parse(parts[0]).map(began -> new SessionStamp(began, parts[1]))
                 : Optional.empty();
+    }
+
+    boolean isOwnerless() {
+        return owner.equals(NOBODY);
     }
 
     boolean isOf(String user) {

@@ -22,6 +22,7 @@ import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.registry.Claim;
 import io.twinlog.registry.Claimant;
@@ -29,19 +30,27 @@ import io.twinlog.registry.Operation;
 import io.twinlog.registry.Registration;
 import io.twinlog.registry.Registry;
 import io.twinlog.registry.Standing;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The disk table that says which brokers have stored a session for a client ID, and which of those a clean start has ended. A row
+ * The disk table that says which brokers have stored a session for a client ID, which of those is live, and which a clean start has ended. A row
  * is read in the ID's admission, and written by the connection that has the ID, or by a {@link SessionAudit}.
  */
 final class Sessions {
     /** The reason with which an admission is aborted. */
     static final String OF_ANOTHER_USER = "another user has stored a session for the client ID";
+
+    static final String OWNER_UNKNOWN =
+            "the owner of the client ID's stored session is unknown. Say who gets it with: twinlog sessions assign";
 
     /** They are added to the table, so that brokers which know it without them can still open it. */
     private static final TableChange ADDED_COLUMNS = TableChange.NONE
@@ -51,7 +60,9 @@ final class Sessions {
             .add("endedAt", STRING)
             .add("finding", STRING)
             .add("last", STRING)
-            .add("heir", BOOL);
+            .add("heir", BOOL)
+            .add("receipts", STRING)
+            .add("receiptsAt", STRING);
 
     /** In the order of {@link #valuesOf}. */
     private static final List<String> COLUMNS =
@@ -63,27 +74,50 @@ final class Sessions {
     /** The next one: its user as a {@link SessionStamp#owner}. */
     private static final int AS_OWNER = 4;
 
+    /** The last one: whether the operator has given it the session, should that have no owner. */
+    private static final int IS_HEIR = 5;
+
+    final Registry registry;
     final long clusterId;
     private final String table;
+    private final SessionReads reads;
     private final Operation put;
+    private final Operation putAndTakeReceipts;
     private final Operation delete;
 
-    Sessions(Registry registry, String tables, long clusterId) {
+    Sessions(Twinlog db, Registry registry, String tables, long clusterId) {
+        this.registry = registry;
         this.clusterId = clusterId;
         this.table = definition(tables).name();
-        put = registry.prepare((steps, claim) -> {
-            Columns row = with("client", claim.clientId()).and("writer", claim.connection());
-            for (int i = 0; i < COLUMNS.size(); i++) {
-                row = row.and(COLUMNS.get(i), claim.arg(i));
-            }
-            steps.put(table, row).quiet();
-        });
+        reads = new SessionReads(db, table);
+        put = registry.prepare(
+                (steps, claim) -> steps.upsert(table, rowOf(claim)).quiet());
+        putAndTakeReceipts = registry.prepare((steps, claim) -> steps.upsert(
+                        table, rowOf(claim).and("receipts", "").and("receiptsAt", claim.arg(COLUMNS.size())))
+                .quiet());
         delete = registry.prepare((steps, claim) ->
                 steps.delete(table, with("client", claim.clientId())).quiet());
     }
 
+    private static Columns rowOf(Claim claim) {
+        Columns row = with("client", claim.clientId()).and("writer", claim.connection());
+        for (int i = 0; i < COLUMNS.size(); i++) {
+            row = row.and(COLUMNS.get(i), claim.arg(i));
+        }
+        return row;
+    }
+
+    static String tableOf(String tables) {
+        return tables + "_sessions";
+    }
+
+    /** A broker, and then the others that keep their sessions in its store. */
+    static List<String> storeOf(String broker, Collection<String> sharing) {
+        return Stream.concat(Stream.of(broker), sharing.stream()).toList();
+    }
+
     static TableDefinition definition(String tables) {
-        return diskTable(tables + "_sessions")
+        return diskTable(tableOf(tables))
                 .key("client", STRING)
                 .column("current", STRING)
                 .column("stale", STRING)
@@ -105,13 +139,16 @@ final class Sessions {
             Expression found = row.column("finding");
             Expression asker = claim.arg(UNENTITLED_USER);
             Expression nobody = value(Value.NULL);
+            Condition isOwnerless = all(equal(owner, nobody), equal(found, value(SessionStamp.NOBODY)));
             steps.when(
                     not(any(
                             all(equal(owner, nobody), equal(found, nobody)),
                             equal(asker, nobody),
                             equal(owner, asker),
-                            equal(found, claim.arg(AS_OWNER)))),
-                    () -> steps.abort(OF_ANOTHER_USER));
+                            equal(found, claim.arg(AS_OWNER)),
+                            all(isOwnerless, equal(claim.arg(IS_HEIR), value(true))))),
+                    () -> steps.when(
+                            isOwnerless, () -> steps.abort(OWNER_UNKNOWN), () -> steps.abort(OF_ANOTHER_USER)));
         };
     }
 
@@ -125,35 +162,49 @@ final class Sessions {
         });
     }
 
-    static Arguments withAsker(Arguments ofDevice, Claimant asker) {
+    static Arguments withAsker(Arguments ofDevice, Claimant asker, boolean isHeir) {
         return ofDevice.add(asker.isEntitled() ? Value.NULL : Value.of(asker.user()))
-                .add(SessionStamp.ownerFor(asker.user()));
+                .add(SessionStamp.ownerFor(asker.user()))
+                .add(Value.of(isHeir));
     }
 
-    Holders holdersIn(Result admission) {
+    static Optional<Row> rowIn(Result admission) {
         return admission.steps().get(0) instanceof StepResult.OneRow found && found.row() != null
-                ? holdersIn(admission.toRow(found.tableId(), found.row()), clusterId)
-                : Holders.NONE;
+                ? Optional.of(admission.toRow(found.tableId(), found.row()))
+                : Optional.empty();
     }
 
-    /**
-     * The marks of a restored row end no session: its brokers may have discarded theirs after the backup, and stored new ones. Only
-     * a stamp can tell.
-     */
+    /** A restored mark that has no time, as those of release 0.6, would end the sessions that began after the backup too. */
     static Holders holdersIn(Row row, long clusterId) {
+        CleanStarts cleanStarts = CleanStarts.parse(Rows.text(row, "endedAt"));
+        Set<String> current = items(row, "current");
         Set<String> stale = items(row, "stale");
-        boolean isRestored = isRestored(row, clusterId);
+        String last = lastIn(row, current);
+        if (cleanStarts.isEmpty() && isRestored(row, clusterId)) {
+            current.addAll(stale);
+            stale.clear();
+        }
         return new Holders(
-                        items(row, "current"),
-                        isRestored ? Set.of() : stale,
-                        items(row, "stamped"),
-                        Rows.text(row, "user"),
-                        Rows.has(row, "heir") && row.getBoolean("heir"),
-                        Rows.text(row, "finding"),
-                        Moment.parse(Rows.text(row, "begunAt")).orElse(null),
-                        CleanStarts.parse(Rows.text(row, "endedAt")),
-                        Rows.text(row, "last"))
-                .withAll(isRestored ? stale : Set.of());
+                current,
+                stale,
+                items(row, "stamped"),
+                Rows.text(row, "user"),
+                Rows.has(row, "heir") && row.getBoolean("heir"),
+                Rows.text(row, "finding"),
+                Moment.parse(Rows.text(row, "begunAt")).orElse(null),
+                cleanStarts,
+                last);
+    }
+
+    /** A broker of 0.7.0 does not name itself as the last one if the sessions on all the others are listed as stamped. Its own is not. */
+    private static @Nullable String lastIn(Row row, Set<String> current) {
+        String named = Rows.text(row, "last");
+        if (named != null || current.size() < 2 || !Rows.has(row, "user")) {
+            return named;
+        }
+        Set<String> unstamped = new TreeSet<>(current);
+        unstamped.removeAll(items(row, "stamped"));
+        return unstamped.size() == 1 ? unstamped.iterator().next() : null;
     }
 
     static boolean isRestored(Row row, long clusterId) {
@@ -161,7 +212,7 @@ final class Sessions {
     }
 
     private static Set<String> items(Row row, String column) {
-        return Set.copyOf(Rows.items(Rows.text(row, column)));
+        return new TreeSet<>(Rows.items(Rows.text(row, column)));
     }
 
     private static List<Value> valuesOf(Holders holders, long clusterId) {
@@ -188,38 +239,42 @@ final class Sessions {
     }
 
     /** Whether a clean start since its admission has ended the session of a connection that is back. */
-    CompletableFuture<Boolean> isEnded(Twinlog db, String broker, Standing back) {
+    CompletableFuture<Boolean> isEnded(String broker, Standing back) {
         SessionStamp latest = SessionStamp.of(
                 new Moment(clusterId, back.admittedAt()),
                 Objects.requireNonNull(back.claimant()).user());
-        return db.reads()
-                .getAsync(table, with("client", back.clientId()))
+        return reads.read(back.clientId())
                 .thenApply(row ->
                         row.isPresent() && holdersIn(row.get(), clusterId).ends(latest, List.of(broker), clusterId));
     }
 
     /** For a connection that is back after its ID has seemed free, and would have kept a clean start out meanwhile. */
-    CompletableFuture<?> overrule(Twinlog db, String broker, Registration winner) {
+    CompletableFuture<?> overrule(String broker, Registration winner) {
         Standing standing = winner.standing();
         if (!winner.isLive()) {
             return CompletableFuture.completedFuture(true);
         }
         String user = Objects.requireNonNull(standing.claimant()).user();
-        return db.reads().getAsync(table, with("client", winner.clientId())).thenCompose(row -> {
+        return reads.read(winner.clientId()).thenCompose(row -> {
             Holders found = row.map(its -> holdersIn(its, clusterId)).orElse(Holders.NONE);
             Holders next = found.afterOverruling(broker, user, new Moment(clusterId, standing.admittedAt()));
             return next.equals(found)
                     ? CompletableFuture.completedFuture(true)
-                    : write(winner, next).thenApply(written -> true);
+                    : write(winner, next, false).thenApply(written -> true);
         });
     }
 
-    CompletableFuture<Result> write(Registration owner, Holders holders) {
+    /** @param takesReceipts whether to empty the row's receipts too, and keep out those of every earlier connection */
+    CompletableFuture<Result> write(Registration owner, Holders holders, boolean takesReceipts) {
         if (holders.isEmpty()) {
             return owner.runAsync(delete, Arguments.none());
         }
         Arguments values = new Arguments();
         valuesOf(holders, clusterId).forEach(values::add);
-        return owner.runAsync(put, values);
+        if (!takesReceipts) {
+            return owner.runAsync(put, values);
+        }
+        Moment admittedAt = new Moment(clusterId, owner.standing().admittedAt());
+        return owner.runAsync(putAndTakeReceipts, values.add(admittedAt.toString()));
     }
 }

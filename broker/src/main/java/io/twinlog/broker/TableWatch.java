@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * Watches a table until its client is closed, and begins again whenever the watch ends.
  *
- * @param onProgress hears that no change up to a version is still to come
+ * @param onProgress hears that no change up to a version is still to come. It may hear of an earlier version later
+ * @param onGap runs when changes may be missing from the last progress to the next. A reset is no gap
  * @param onMissedChanges also runs after each start
  */
 record TableWatch(
@@ -20,6 +21,7 @@ record TableWatch(
         List<Value> prefix,
         Consumer<WatchEvent.Change> onChange,
         Consumer<Version> onProgress,
+        Runnable onGap,
         Runnable onMissedChanges) {
     TableWatch(
             Twinlog db,
@@ -27,7 +29,7 @@ record TableWatch(
             List<Value> prefix,
             Consumer<WatchEvent.Change> onChange,
             Runnable onMissedChanges) {
-        this(db, table, prefix, onChange, through -> {}, onMissedChanges);
+        this(db, table, prefix, onChange, through -> {}, () -> {}, onMissedChanges);
     }
 
     /** Completes after the first try. */
@@ -41,6 +43,7 @@ record TableWatch(
                 watchLater(failures + 1);
             } else {
                 Callbacks.run(onMissedChanges);
+                onProgress.accept(watch.start());
             }
             return error == null;
         });
@@ -53,7 +56,10 @@ record TableWatch(
         } else {
             Callbacks.run(onMissedChanges);
         }
-        if (event instanceof WatchEvent.Ended) {
+        if (event instanceof WatchEvent.Gap gap) {
+            onGap.run();
+            onProgress.accept(gap.resumesAfter());
+        } else if (event instanceof WatchEvent.Ended) {
             watchLater(0);
         }
     }
@@ -61,6 +67,7 @@ record TableWatch(
     private void watchLater(int failures) {
         db.threads().backOff(failures, () -> {
             if (!db.isClosed()) {
+                onGap.run();
                 var unused = watch(failures);
             }
         });

@@ -1,12 +1,11 @@
 package io.twinlog.broker;
 
+import io.twinlog.client.port.Driver;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs tasks in order on one thread, which may have other work. A burst of them is one task of that thread. */
@@ -15,11 +14,13 @@ final class TaskThread implements Executor {
     private static final int MOST_IN_A_TURN = 1024;
 
     private final Executor thread;
+    private final Driver driver;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTurnDue = new AtomicBoolean();
     private volatile boolean isStopped;
 
-    TaskThread(Executor thread) {
+    TaskThread(Executor thread, Driver driver) {
+        this.driver = driver;
         this.thread = thread;
     }
 
@@ -32,8 +33,16 @@ final class TaskThread implements Executor {
     }
 
     void after(Duration pause, Runnable task) {
-        CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS, this)
-                .execute(task);
+        driver.execute(() -> driver.scheduleBeyondClose(pause.toNanos(), () -> execute(task)));
+    }
+
+    /** Runs the task after a random pause, of between half of this one and all of it. */
+    void afterUpTo(Duration longest, Runnable task) {
+        after(longest.minusNanos(Math.floorMod(driver.randomLong(), longest.toNanos() / 2)), task);
+    }
+
+    long nanoTime() {
+        return driver.nanoTime();
     }
 
     void stop() {

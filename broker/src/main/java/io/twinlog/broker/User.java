@@ -51,6 +51,9 @@ record User(
 
     /** The most connections of the user and of its tenant, where they have a limit. */
     Map<Subject, Long> limits() {
+        if (policies.isEmpty()) {
+            return Map.of();
+        }
         Map<Subject, Long> limits = new HashMap<>();
         policies.forEach((subject, policy) -> {
             if (policy.maxConnections() != null

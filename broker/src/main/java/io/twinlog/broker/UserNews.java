@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the logins what the watches on the users and the policies bring. Safe on any thread.
@@ -26,13 +27,23 @@ final class UserNews {
     private final Queue<GroupChange> waiting = new ArrayDeque<>();
     private Version usersThrough = Version.ZERO;
     private Version policiesThrough = Version.ZERO;
+    /** Set while the watch on the users has yet to go on after a gap. */
+    private @Nullable Version gapAfter;
 
     UserNews(Logins logins) {
         this.logins = logins;
     }
 
     TableWatch watch(Twinlog db, Users users) {
-        return new TableWatch(db, users.table(), List.of(), this::onUser, this::onUsersThrough, this::onMissedChanges);
+        logins.onNewClient(db, users);
+        return new TableWatch(
+                db,
+                users.table(),
+                List.of(),
+                this::onUser,
+                this::onUsersThrough,
+                this::onUsersGap,
+                this::onMissedChanges);
     }
 
     TableWatch watch(Twinlog db, Policies policies) {
@@ -45,11 +56,13 @@ final class UserNews {
                         new Subject(change.row().getString("subject")),
                         policies.read(Optional.ofNullable(change.newRow()))),
                 this::onPoliciesThrough,
+                () -> {},
                 this::onMissedChanges);
     }
 
     private void onUser(WatchEvent.Change change) {
         String user = change.row().getString("name");
+        UserLoss.in(change).ifPresent(logins::onLoss);
         Row row = change.newRow();
         if (row == null || (Rows.has(row, "enabled") && !row.getBoolean("enabled"))) {
             logins.onRemoval(user, change.version());
@@ -62,14 +75,27 @@ final class UserNews {
                 .ifPresentOrElse(logins::onChange, () -> waiting.add(new GroupChange(version, subject, policy)));
     }
 
+    private synchronized void onUsersGap() {
+        gapAfter = usersThrough.equals(Version.ZERO) ? null : usersThrough;
+    }
+
     synchronized void onUsersThrough(Version version) {
+        if (version.compareTo(usersThrough) < 0) {
+            return;
+        } else if (gapAfter != null) {
+            logins.afterGap(gapAfter, version);
+            gapAfter = null;
+        }
         usersThrough = version;
+        logins.onUsersThrough(version);
         passOn();
     }
 
     synchronized void onPoliciesThrough(Version version) {
-        policiesThrough = version;
-        passOn();
+        if (version.compareTo(policiesThrough) >= 0) {
+            policiesThrough = version;
+            passOn();
+        }
     }
 
     private void passOn() {

@@ -21,14 +21,15 @@ import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ public final class Users {
     /** Any text of this length fits a key. */
     private static final int LONGEST_GROUP = 2000;
 
-    private static final String CLIENT_IDS = "clientIds";
+    static final String CLIENT_IDS = "clientIds";
 
     private static final String TENANT = "tenant";
 
@@ -103,11 +104,20 @@ public final class Users {
                                 : CompletableFuture.failedFuture(error)));
     }
 
+    /** Whether {@link #create} has nothing to do. */
+    public boolean isUpToDateIn(Schema schema) {
+        return schema.find(table)
+                .filter(found -> found.definition()
+                        .columns()
+                        .containsAll(List.of(new Column(CLIENT_IDS, STRING), new Column(TENANT, STRING))))
+                .isPresent();
+    }
+
     public static @Nullable String tenantIn(Row user) {
         return Rows.text(user, TENANT);
     }
 
-    static boolean isDisabled(Row user) {
+    public static boolean isDisabled(Row user) {
         return user.isNull("enabled") || !user.getBoolean("enabled");
     }
 
@@ -116,9 +126,14 @@ public final class Users {
         return Objects.requireNonNull(latestRead.get());
     }
 
+    /** The versions of another cluster say nothing about this one's. */
+    void forgetReads() {
+        latestRead.set(Version.ZERO);
+    }
+
     /** One user for each name, with every change that was acknowledged before this call. */
     CompletableFuture<List<User>> find(Twinlog db, List<String> names) {
-        return names.stream().allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode)
+        return names.stream().allMatch(Rows::isWellFormed)
                 ? find(db, names, likelyGroups).exceptionallyCompose(error -> findAfter(error, db, names))
                 : findByHalves(db, names);
     }
@@ -244,12 +259,14 @@ public final class Users {
             return this;
         }
 
+        /** It fails if a column is gone, which then counts as an outage. */
         private User userIn(Row row, String name, Policy own) {
             if (isDisabled(row)) {
                 return User.DISABLED;
             }
             User alike = profiles.computeIfAbsent(
-                    new Profile(text(row, "roles"), tenantIn(row), Rows.text(row, CLIENT_IDS)), this::parse);
+                    new Profile(Rows.requiredText(row, "roles"), tenantIn(row), Rows.text(row, CLIENT_IDS)),
+                    this::parse);
             if (alike.state() != User.State.ENABLED) {
                 warnings.accept("The user " + Failure.quote(name)
                         + " is refused, since a role or its tenant has too long a name");
@@ -278,7 +295,7 @@ public final class Users {
     }
 
     private List<PasswordHash> passwordsIn(Row row) {
-        List<String> hashes = Rows.items(text(row, "keyHash"));
+        List<String> hashes = Rows.items(Rows.requiredText(row, "keyHash"));
         List<PasswordHash> passwords = new ArrayList<>(1);
         for (int i = 0; i < hashes.size() && passwords.size() < MOST_PASSWORDS; i++) {
             PasswordHash.parse(hashes.get(i)).ifPresent(passwords::add);
@@ -289,10 +306,5 @@ public final class Users {
                     + MOST_PASSWORDS);
         }
         return List.copyOf(passwords);
-    }
-
-    /** It fails if the column is gone, which then counts as an outage. */
-    private static @Nullable String text(Row row, String column) {
-        return row.isNull(column) ? null : row.getString(column);
     }
 }

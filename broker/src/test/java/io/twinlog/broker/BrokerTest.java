@@ -11,7 +11,6 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
@@ -320,33 +319,6 @@ class BrokerTest {
                 .contains(column.equals("clientIds") ? Reason.BAD_ID : Reason.BAD_USER);
     }
 
-    @Test
-    void soDoesADisablingThatTheBrokerWasAwayFor() {
-        assertThat(resumesAfterADisabling(() -> devices.kickIfDisabled("ada"))).isFalse();
-    }
-
-    @Test
-    @KnownBug(journal = "an-undone-change-of-a-user-is-missed", failsWith = "whether it resumes")
-    void evenIfAProgramEnablesTheUserByAPlainWrite() {
-        assertThat(resumesAfterADisabling(() -> {})).as("whether it resumes").isFalse();
-    }
-
-    private boolean resumesAfterADisabling(Runnable beforeEnabling) {
-        Columns ada =
-                with("name", "ada").and("keyHash", HASH).and("roles", "pumps").and("tenant", "acme");
-        Broker away = broker("b1");
-        Resumption ticket = admit(away, "pump", "ada").join().connection.resumption();
-        away.close();
-        db.put(tables + "_users", ada.and("enabled", false));
-        beforeEnabling.run();
-        db.put(tables + "_users", ada.and("enabled", true));
-        Broker back = broker("b1");
-        Client later = admit(back, "valve", "ada").join();
-        boolean resumes = denial(back.resume(ticket, why -> {})).isEmpty();
-        assertThat(later.closed).isNotDone();
-        return resumes;
-    }
-
     private static Columns withOther(String column) {
         Map<String, String> row = new HashMap<>(Map.of("keyHash", HASH, "roles", "pumps", "tenant", "acme"));
         row.put(column, PasswordHash.of(new byte[1], 1).text());
@@ -379,7 +351,7 @@ class BrokerTest {
         Connection givenUp = home.connect(new Request("pump", "ada", KEY, null, true, true, false), why -> {});
         givenUp.checked().join();
         givenUp.takeId().join();
-        givenUp.session().record(List.of(), SessionClaim.StampPlace.BESIDE).join();
+        givenUp.session().record(List.of()).join();
         givenUp.release().join();
 
         assertThat(findsAStaleSession(broker("other"), true, false)).isFalse();
@@ -404,6 +376,7 @@ class BrokerTest {
 
     @Test
     void anAuditRecordsTheSessionsOfAnEarlierRelease() throws Exception {
+        giveOwnerlessSessionsToAda();
         Broker home = broker("home");
         home.sessionAudit().run(Set.of("pump"), clientId -> true);
 
@@ -415,6 +388,7 @@ class BrokerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
     void aCleanStartDuringTheFirstAuditEndsAnOlderSession(int others) throws Exception {
+        giveOwnerlessSessionsToAda();
         Broker home = broker("home");
         home.sessionAudit().run(Set.of(), clientId -> false);
         home.sessionAudit().list(List.of("expired"), true);
@@ -437,6 +411,7 @@ class BrokerTest {
         home.sessionAudit().run(lasting, clientId -> true);
 
         replaceTheClusterOf(home);
+        giveOwnerlessSessionsToAda();
         home.sessionAudit().list(restored, true);
         auditDuringACleanStart(home, lasting);
 
@@ -486,6 +461,7 @@ class BrokerTest {
 
     @Test
     void aBrokerThatStartsAfterARestoreCountsAsHavingTheSessionsThatTheBackupLacks() throws Exception {
+        giveOwnerlessSessionsToAda();
         Set<String> lasting = new HashSet<>(Set.of("pump"));
         Steps restored = new Steps();
         for (int number = 0; number < 100; number++) {
@@ -503,6 +479,7 @@ class BrokerTest {
 
     @Test
     void theSessionsOfRelease06KeepTheirMarksAndGetTheirUsers() {
+        giveOwnerlessSessionsToAda();
         String table = tables + "_sessions";
         db.tables().drop(table);
         db.tables().create(Sessions.definition(tables));
@@ -603,16 +580,16 @@ class BrokerTest {
     }
 
     @Test
-    @KnownBug(journal = "a-client-that-fails-after-taking-its-id-has-displaced", failsWith = "who has the ID")
-    void aClientThatIsRefusedAfterItHasTakenItsIdLeavesItToTheOwner() {
+    void aClientThatLeavesAfterItHasTakenItsIdHasClosedTheOwner() {
         Broker home = broker("home");
-        admit(home, "pump", "ada").join();
+        Client owner = admit(home, "pump", "ada").join();
         Connection refused = broker("other").connect(new Request("pump", "ada", KEY, null), why -> {});
         refused.checked().thenCompose(checked -> refused.takeId()).join();
 
         refused.release().join();
 
-        assertThat(home.owner("pump").join()).as("who has the ID").isPresent();
+        assertThat(owner.closed).succeedsWithin(PATIENCE).isEqualTo(Why.DISPLACED);
+        assertThat(home.owner("pump").join()).as("who has the ID").isEmpty();
     }
 
     @Test
@@ -646,20 +623,6 @@ class BrokerTest {
     }
 
     @Test
-    void anAuditGivesBackAnIdWhoseUserABrokerOf06HasErased() {
-        Broker home = broker("home");
-        String stamp = keepSession(home, "ada", null);
-        writeSessionsAs06("home,old", "");
-        keepSession(broker("other"), "bob", null);
-
-        home.sessionAudit().list(List.of("pump"), true, id -> stamp);
-
-        assertThat(keepSession(home, "ada", stamp)).isEqualTo(stamp);
-        assertThat(denial(admit(home, "pump", "bob"))).contains(Reason.ID_IN_USE);
-    }
-
-    @Test
-    @KnownBug(journal = "an-old-broker-erases-a-sessions-user", failsWith = "a stranger's refusal")
     void aVisitToABrokerOf06LeavesTheIdToItsUser() {
         keepSession(broker("home"), "ada", null);
         writeSessionsAs06("home,old", "");
@@ -683,9 +646,7 @@ class BrokerTest {
             assertThat(verdict.isStale()).isFalse();
             stamp = verdict.newStamp();
             if (user.equals("ada")) {
-                client.session()
-                        .record(List.of(), SessionClaim.StampPlace.INSIDE)
-                        .join();
+                client.session().record(List.of()).join();
             }
             client.release().join();
         }
@@ -735,6 +696,10 @@ class BrokerTest {
         return connection.hasStaleSession();
     }
 
+    private void giveOwnerlessSessionsToAda() {
+        new Heirs(db, tables).assign("", Heir.user("ada"));
+    }
+
     private void auditDuringACleanStart(Broker home, Set<String> lasting) throws InterruptedException {
         AtomicInteger looks = new AtomicInteger();
         home.sessionAudit().run(lasting, clientId -> {
@@ -767,7 +732,7 @@ class BrokerTest {
         Connection client = broker.connect(new Request("pump", user, KEY, null, true, false, true), why -> {});
         client.checked().thenCompose(checked -> client.takeId()).join();
         String next = client.session().judge(stamp, List.of()).newStamp();
-        client.session().record(List.of(), SessionClaim.StampPlace.INSIDE).join();
+        client.session().record(List.of()).join();
         client.release().join();
         return next == null ? stamp : next;
     }

@@ -8,6 +8,7 @@ import io.twinlog.broker.passwords.PasswordChecks;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.socket.SocketDriver;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
@@ -261,7 +262,7 @@ class LoginsTest {
                 new PasswordChecks(Executors.newSingleThreadExecutor(Logins::newThread), blockedPool()),
                 changed -> {},
                 new Logins.Times(NEVER, deadline, NEVER),
-                Logins.newExecutor());
+                newThread());
         Connection open = accepted();
         change(user(PasswordHash.of(KEY, 2), "devices", "rehashed"));
         Waiting.until(() -> open.login.roles().orElse(Set.of()).size() != 1, NEVER);
@@ -292,8 +293,12 @@ class LoginsTest {
         return pool;
     }
 
+    private static TaskThread newThread() {
+        return new TaskThread(Logins.newExecutor(), new SocketDriver(null, List.of()));
+    }
+
     private Logins logins(PasswordChecks passwords, Logins.Times times) {
-        return new Logins(this::read, () -> Version.ZERO, passwords, changed -> {}, times, Logins.newExecutor());
+        return new Logins(this::read, () -> Version.ZERO, passwords, changed -> {}, times, newThread());
     }
 
     private CompletableFuture<List<User>> read(List<String> names) {

@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.agent.Agent;
-import io.twinlog.agent.RabbitMqRules;
+import io.twinlog.agent.RabbitMq;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
 import io.twinlog.client.TableBuilder;
@@ -52,10 +52,26 @@ final class AgentCommand implements Callable<Integer> {
     @Nullable
     String http;
 
+    @Option(
+            names = "--management",
+            paramLabel = "HOST:PORT",
+            description = "RabbitMQ's management interface, on loopback, such as 127.0.0.1:15672. --http needs it.")
+    @Nullable
+    String management;
+
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics for Prometheus, with no credentials. They hold only counts.")
+    @Nullable
+    String metrics;
+
     // It lets RabbitMQ ask from another container. It is off because passwords then cross a network in the clear, and
     // anybody
     // there can guess them. Turn it on only for a network that the two have to themselves. See journal/agent.md.
-    @Option(names = "--insecure", description = "Allow --http on another address, with no TLS and no credentials.")
+    @Option(
+            names = "--insecure",
+            description = "Allow --http and --management on another address, with no TLS and no credentials.")
     boolean insecure;
 
     @Option(
@@ -88,6 +104,10 @@ final class AgentCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (socket == null && http == null) {
             throw new IllegalArgumentException("give --socket, --http or both");
+        } else if ((http == null) != (management == null)) {
+            throw new IllegalArgumentException(
+                    "give --http and --management together. The agent needs RabbitMQ's plugin rabbitmq_management"
+                            + " to close a disabled user's connections, as with --management 127.0.0.1:15672");
         } else if (name.isEmpty()) {
             throw new IllegalArgumentException("--broker is empty");
         } else if (ttlMs < Limits.LEASE_MIN_TTL_MS || ttlMs > Limits.LEASE_MAX_TTL_MS) {
@@ -99,11 +119,18 @@ final class AgentCommand implements Callable<Integer> {
                 .key("name", ColumnType.STRING)
                 .build();
         InetSocketAddress forRabbitMq = http == null ? null : httpAddress(http, insecure);
+        RabbitMq rabbitMq = management == null
+                ? null
+                : new RabbitMq(httpAddress(management, insecure), Set.copyOf(vhosts), exchange);
+        InetSocketAddress forMetrics = metrics == null ? null : httpAddress(metrics, true);
         Agent agent = new Agent(
                 Broker.of(name, client.addresses(), client::optionsFor).ttl(Duration.ofMillis(ttlMs)), tables);
         Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
-        if (forRabbitMq != null) {
-            agent.serveRabbitMq(forRabbitMq, new RabbitMqRules(agent.broker(), Set.copyOf(vhosts), exchange));
+        if (forRabbitMq != null && rabbitMq != null) {
+            agent.serveRabbitMq(forRabbitMq, rabbitMq);
+        }
+        if (forMetrics != null) {
+            agent.serveMetrics(forMetrics);
         }
         if (socket != null) {
             agent.serveAdapters(socket);
@@ -117,7 +144,7 @@ final class AgentCommand implements Callable<Integer> {
         InetAddress host = InetAddress.getByName(named.getHostString());
         if (!host.isLoopbackAddress() && !insecure) {
             throw new IllegalArgumentException(
-                    "--http " + text + " is not on loopback, so passwords would cross the network in the clear."
+                    text + " is not on loopback, so passwords would cross the network in the clear."
                             + " Run the agent beside RabbitMQ, or give --insecure");
         }
         return new InetSocketAddress(host, named.getPort());

@@ -4,6 +4,7 @@ import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.broker.Users;
 import io.twinlog.cli.users.ArtemisUsers;
 import io.twinlog.cli.users.EmqxArchive;
 import io.twinlog.cli.users.EmqxUsers;
@@ -28,6 +29,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +42,7 @@ import picocli.CommandLine.Parameters;
             "Add the users of another broker's file, with their hashes.",
             "It reads the whole file first, and changes nothing if any entry is bad. Users that exist are left as they are."
         })
-final class ImportUsersCommand extends UsersCommand.OnUsers {
+final class ImportUsersCommand extends BrokerCommand {
     private static final int BATCH = 1000;
 
     enum Format {
@@ -148,7 +150,8 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
 
     /** Returns how many of them existed. */
     private long write(Twinlog db, Collection<ImportedUser> all) {
-        users().create(db).join();
+        Users users = new Users(tables, _ -> {});
+        users.create(db).join();
         AtomicLong written = new AtomicLong();
         try (Progress _ = new Progress(() -> written + " of " + Words.count(all.size(), "user") + " imported")) {
             long existing = 0;
@@ -156,7 +159,7 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
                     all.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
                 existing += writeBatch(
                         db,
-                        users().table(),
+                        users.table(),
                         batch.parallelStream()
                                 .map(ImportedUser::withoutBlankPassword)
                                 .toList());
@@ -186,6 +189,27 @@ final class ImportUsersCommand extends UsersCommand.OnUsers {
                     });
         }
         Result result = db.run(steps);
+        List<ImportedUser> written = IntStream.range(0, batch.size())
+                .filter(i -> replace || result.row(before.get(i)).isEmpty())
+                .mapToObj(batch::get)
+                .toList();
+        if (!written.isEmpty()) {
+            audit(db, "import users", describe(written));
+        }
         return before.stream().filter(old -> result.row(old).isPresent()).count();
+    }
+
+    /** The names come last, since the trail may cut them short. */
+    private String describe(List<ImportedUser> users) {
+        return "count=%d replace=%b options=%s roles=%s names=%s"
+                .formatted(
+                        users.size(),
+                        replace,
+                        forAll.arguments(),
+                        users.stream()
+                                .flatMap(user -> user.roles().stream())
+                                .distinct()
+                                .toList(),
+                        users.stream().map(ImportedUser::name).toList());
     }
 }

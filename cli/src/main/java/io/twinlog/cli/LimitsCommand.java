@@ -1,12 +1,9 @@
 package io.twinlog.cli;
 
-import io.twinlog.broker.Devices;
-import io.twinlog.broker.Policies;
-import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Twinlog;
+import io.twinlog.management.LimitOperations;
 import io.twinlog.protocol.ErrorCode;
 import java.io.IOException;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -22,11 +19,12 @@ final class LimitsCommand {
         SubjectOptions whom = new SubjectOptions();
 
         int limit(Twinlog db, @Nullable Long most) {
-            Policies policies = policies();
-            policies.create(db).join();
             return reportDone(
-                    policies.limit(db, whom.subject, most),
-                    "limit of " + TextTable.printable(whom.subject.key()) + (most == null ? " removed" : " set"));
+                    perform(
+                            db,
+                            most == null ? LimitOperations.REMOVE : LimitOperations.SET,
+                            arguments("subject", whom.subject.key(), "limit", most)),
+                    "limit of " + whom.subject.key() + (most == null ? " removed" : " set"));
         }
     }
 
@@ -62,23 +60,12 @@ final class LimitsCommand {
         @Nullable
         SubjectOptions whom;
 
-        record Line(String subject, long limit, long connections) {}
-
         @Override
         int run(Twinlog db) throws IOException {
-            Subject only = whom == null ? null : whom.subject;
-            Map<Subject, Long> counts = new Devices(db, tables).counts(only);
-            Stream<Line> lines = policies()
-                    .rows(db, only)
-                    .filter(row -> !row.isNull(Policies.MAX_CONNECTIONS))
-                    .map(row -> new Line(
-                            row.getString("subject"),
-                            row.getLong(Policies.MAX_CONNECTIONS),
-                            counts.getOrDefault(new Subject(row.getString("subject")), 0L)));
             return list(
-                    lines,
+                    all(db, LimitOperations.LIST, arguments("subject", whom == null ? null : whom.subject.key())),
                     new TextTable("SUBJECT", "LIMIT", "CONNECTIONS"),
-                    line -> Stream.of(line.subject, line.limit, line.connections));
+                    line -> Stream.of(line.subject(), line.limit(), line.connections()));
         }
     }
 }

@@ -12,10 +12,14 @@ final class LocksCommand extends ClientCommand {
     @Override
     int run(Twinlog db) {
         AdminActions.Locks held = new Operator(db).locks().join();
-        TextTable text = new TextTable("TRANSACTION", "TABLE", "MODE", "STATE", "WAITERS", "KEY");
+        TextTable text =
+                new TextTable("TRANSACTION", "CREDENTIAL", "CLIENT", "AGE", "TABLE", "MODE", "STATE", "WAITERS", "KEY");
         for (EngineStatus.LockView lock : held.locks()) {
             text.add(
                     Long.toString(lock.transaction()),
+                    ActivityCommand.orDash(lock.credential()),
+                    ActivityCommand.orDash(lock.client()),
+                    Amounts.age(lock.ageMs()),
                     lock.table(),
                     lock.exclusive() ? "exclusive" : "shared",
                     !lock.granted() ? "waiting" : lock.committing() ? "committing" : "held",

@@ -49,8 +49,13 @@ public final class Main {
         all.put("restore", () -> new CommandLine(new RestoreCommand()));
         all.put("recover", () -> new CommandLine(new RecoverCommand()));
 
+        all.put("standby", () -> new CommandLine(new StandbyCommand()));
         // Using one.
         all.put("status", () -> new CommandLine(new StatusCommand()));
+        all.put("top", () -> new CommandLine(new TopCommand()));
+        all.put("slow-calls", () -> new CommandLine(new SlowCallsCommand()));
+        all.put("clients", () -> new CommandLine(new ClientsCommand()));
+        all.put("audit", () -> new CommandLine(new AuditCommand()));
         all.put("verify", () -> new CommandLine(new VerifyCommand()));
         all.put("table", () -> new CommandLine(new TableCommand()));
         all.put("index", () -> new CommandLine(new IndexCommand()));
@@ -73,7 +78,9 @@ public final class Main {
         all.put("users", () -> new CommandLine(new UsersCommand()));
         all.put("permissions", () -> new CommandLine(new PermissionsCommand()));
         all.put("limits", () -> new CommandLine(new LimitsCommand()));
+        all.put("tenants", () -> new CommandLine(new TenantsCommand()));
         all.put("devices", () -> new CommandLine(new DevicesCommand()));
+        all.put("sessions", () -> new CommandLine(new SessionsCommand()));
         all.put("brokers", () -> new CommandLine(new BrokersCommand()));
         all.put("agent", () -> new CommandLine(new AgentCommand()));
 
@@ -85,7 +92,7 @@ public final class Main {
 
     public static void main(String[] arguments) throws ReflectiveOperationException {
         if (arguments.length > 0 && arguments[0].equals("server")) {
-            ServerCommand.obeyEarlySignals();
+            ServerCommand.prepareProcess();
         }
         runAndExit(commandFor(arguments), arguments);
     }

@@ -1,10 +1,9 @@
 package io.twinlog.cli;
 
-import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.server.transport.BackgroundShare;
 import io.twinlog.server.warmup.StartupWarmup;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,6 +21,10 @@ public final class NodeTraining {
             "put m id=a n=1",
             "scan d");
 
+    /** Another process has made these. With the code that does so in its cache, every start would verify a signed jar. */
+    private static final List<String> SECURITY = List.of(
+            "--tls-cert=node-local.pem", "--tls-key=node-local.key", "--tls-ca=ca.pem", "--root-hash=root.hash");
+
     private NodeTraining() {}
 
     public static void main(String[] arguments) {
@@ -29,20 +32,19 @@ public final class NodeTraining {
             failure.printStackTrace();
             System.exit(1);
         });
-        StartupWarmup.warmUp();
-        LocalSecurity security = LocalSecurity.create(Path.of("."));
+        StartupWarmup.warmUp(new BackgroundShare(System::nanoTime));
         List<NodeSpec> nodes = NodeSpec.onLoopback(3);
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         for (NodeSpec node : nodes) {
             String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s"
                     .formatted(node.name(), node.http(), seats);
-            Thread.ofPlatform().start(() -> System.exit(run(server, security.flags())));
+            Thread.ofPlatform().start(() -> System.exit(run(server, SECURITY)));
         }
         List<String> access = List.of(
                 "--connect=" + nodes.getFirst().seat(),
-                "--tls-ca=" + security.files().authority(),
-                "--token-file=" + security.files().rootToken(),
+                "--tls-ca=ca.pem",
+                "--token-file=root.token",
                 "--timeout-ms=120000");
         boolean done = COMMANDS.stream().allMatch(command -> run(command, access) == 0)
                 && Waiting.until(() -> run("status --json", access) == 0, Duration.ofMinutes(1));

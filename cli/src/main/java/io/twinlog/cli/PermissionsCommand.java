@@ -1,20 +1,15 @@
 package io.twinlog.cli;
 
-import io.twinlog.broker.Devices;
-import io.twinlog.broker.Policies;
-import io.twinlog.broker.Policies.TopicList;
-import io.twinlog.broker.policy.Rights;
-import io.twinlog.broker.policy.TopicPattern;
-import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
-import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Version;
+import io.twinlog.management.Done;
+import io.twinlog.management.PermissionOperations;
+import io.twinlog.management.PermissionOperations.Action;
+import io.twinlog.management.PermissionOperations.Effect;
+import io.twinlog.management.PermissionOperations.Permissions;
 import io.twinlog.server.json.Records;
+import io.twinlog.server.services.Operation;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -47,19 +42,17 @@ final class PermissionsCommand {
         @Option(names = "--subscribe", description = "Only for subscribing.")
         boolean subscribe;
 
-        Set<TopicList> lists(boolean allows) {
-            return Stream.of(TopicList.values())
-                    .filter(list ->
-                            list.allows() == allows && (publish == subscribe || list.isForPublishing() == publish))
-                    .collect(Collectors.toSet());
-        }
-
-        List<TopicPattern> patterns() {
-            return topics.stream().map(TopicPattern::parse).toList();
-        }
-
-        int reportChange(Version version) {
-            return reportDone(version, "permissions of " + TextTable.printable(whom.subject.key()) + " changed");
+        int edit(Twinlog db, Operation<Done> operation, Effect effect, boolean force) {
+            Action only = publish == subscribe ? null : publish ? Action.PUBLISH : Action.SUBSCRIBE;
+            String subject = whom.subject.key();
+            return reportDone(
+                    perform(
+                            db,
+                            operation,
+                            arguments(
+                                    "subject", subject, "effect", effect, "action", only, "topics", topics, "force",
+                                    force)),
+                    "permissions of " + subject + " changed");
         }
     }
 
@@ -73,16 +66,7 @@ final class PermissionsCommand {
 
         @Override
         int run(Twinlog db) {
-            List<TopicPattern> patterns = patterns();
-            Policies policies = policies();
-            policies.create(db).join();
-            boolean keepsAllOpen = whom.all && topics.contains("#") && publish == subscribe;
-            if (!force && !keepsAllOpen && !policies.confineAll(db) && new Devices(db, tables).areAnyConnected()) {
-                throw ErrorCode.CONDITION_FAILED.failure(
-                        "this first permission would take all other topics from the connected devices."
-                                + " Begin with \"permissions allow '#' --all\" and remove that last, or give --force");
-            }
-            return reportChange(policies.add(db, whom.subject, lists(true), patterns));
+            return edit(db, PermissionOperations.ADD, Effect.ALLOW, force);
         }
     }
 
@@ -90,10 +74,7 @@ final class PermissionsCommand {
     static final class Deny extends Edit {
         @Override
         int run(Twinlog db) {
-            List<TopicPattern> patterns = patterns();
-            Policies policies = policies();
-            policies.create(db).join();
-            return reportChange(policies.add(db, whom.subject, lists(false), patterns));
+            return edit(db, PermissionOperations.ADD, Effect.DENY, false);
         }
     }
 
@@ -104,7 +85,7 @@ final class PermissionsCommand {
 
         @Override
         int run(Twinlog db) {
-            return reportChange(policies().remove(db, whom.subject, lists(!deny), topics));
+            return edit(db, PermissionOperations.REMOVE, deny ? Effect.DENY : Effect.ALLOW, false);
         }
     }
 
@@ -118,19 +99,23 @@ final class PermissionsCommand {
         @Override
         int run(Twinlog db) throws IOException {
             return list(
-                    policies().rows(db, whom == null ? null : whom.subject).flatMap(ListAll::lines),
+                    all(db, PermissionOperations.LIST, arguments("subject", whom == null ? null : whom.subject.key()))
+                            .flatMap(ListAll::lines),
                     new TextTable("SUBJECT", "EFFECT", "ACTION", "TOPIC"),
                     line -> Stream.of(line.subject, line.effect, line.action, line.topic));
         }
 
-        private static Stream<Line> lines(Row row) {
-            return Stream.of(TopicList.values())
-                    .flatMap(list -> list.in(row).stream()
-                            .map(topic -> new Line(
-                                    row.getString("subject"),
-                                    list.allows() ? "allow" : "deny",
-                                    list.isForPublishing() ? "publish" : "subscribe",
-                                    topic)));
+        private static Stream<Line> lines(Permissions of) {
+            return Stream.of(
+                            lines(of, "allow", "publish", of.publish()),
+                            lines(of, "allow", "subscribe", of.subscribe()),
+                            lines(of, "deny", "publish", of.denyPublish()),
+                            lines(of, "deny", "subscribe", of.denySubscribe()))
+                    .flatMap(lines -> lines);
+        }
+
+        private static Stream<Line> lines(Permissions of, String effect, String action, List<String> topics) {
+            return topics.stream().map(topic -> new Line(of.subject(), effect, action, topic));
         }
     }
 
@@ -146,16 +131,12 @@ final class PermissionsCommand {
         @Nullable
         String client;
 
-        record Answer(boolean publish, boolean subscribe) {}
-
         @Override
         int run(Twinlog db) {
-            Rights rights = policies()
-                    .rightsOf(db, user, client)
-                    .orElseThrow(() -> ErrorCode.CONDITION_FAILED.failure(
-                            "the user " + Failure.quote(user) + " is disabled, or does not exist"));
-            Answer may = new Answer(rights.mayPublish(topic), rights.maySubscribe(topic));
-            return report(Records.json(may), "publish: " + word(may.publish) + "\nsubscribe: " + word(may.subscribe));
+            var may =
+                    perform(db, PermissionOperations.CHECK, arguments("topic", topic, "user", user, "client", client));
+            return report(
+                    Records.json(may), "publish: " + word(may.publish()) + "\nsubscribe: " + word(may.subscribe()));
         }
 
         private static String word(boolean isAllowed) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -70,6 +71,9 @@ abstract class RangeCommand extends ClientCommand {
                     "Only rows in which any column compares so with a value, by =, !=, <, <=, >, >=, or ^= for its beginning. Or a JSON object of values, which may be null. May be repeated.")
     List<String> tests = new ArrayList<>();
 
+    @Mixin
+    TopicOptions topics = new TopicOptions();
+
     @Option(names = "--stale", description = "Take what one node has now, without asking the lock manager.")
     boolean stale;
 
@@ -82,6 +86,7 @@ abstract class RangeCommand extends ClientCommand {
         for (String test : tests) {
             scan = where(scan, test, table);
         }
+        scan = topics.narrow(scan, table);
         return index == null ? scan : scan.index(index);
     }
 

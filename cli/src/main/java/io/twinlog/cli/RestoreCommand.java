@@ -43,6 +43,9 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
     private static final int MOST_TRIES_TO_STOP = 200;
 
+    /** For a folder on which no node will start. */
+    private static final long ANY_EPOCH = 1;
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -88,7 +91,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (data != null && table == null && newName == null) {
-            boolean hasCredentials = fill(data, source());
+            boolean hasCredentials = fill(data, source(), epochAbove.value());
             say("Restored " + data + ". Do the same for every seat, then start them all.");
             if (hasCredentials) {
                 say("Only the root token will work at first: " + CredentialRows.AWAITING_CONFIRMATION + ".");
@@ -120,13 +123,13 @@ public final class RestoreCommand implements Callable<Integer> {
         return () -> backup;
     }
 
-    private boolean fill(Path folder, RestoreSource source) throws IOException {
+    private boolean fill(Path folder, RestoreSource source, long bound) throws IOException {
         long size = Files.size(source.fullBackup());
         AtomicLong read = new AtomicLong();
         try (Progress _ = new Progress(() -> read.get() < size
                 ? "read %,d of %,d MiB".formatted(read.get() >> 20, size >> 20)
                 : "finishing and checking the tables")) {
-            return Restore.from(source, folder, epochAbove.value(), read::set);
+            return Restore.from(source, folder, bound, read::set);
         }
     }
 
@@ -138,7 +141,7 @@ public final class RestoreCommand implements Callable<Integer> {
             Thread onSignal = new Thread(() -> stop(restore, folder, ended));
             Runtime.getRuntime().addShutdownHook(onSignal);
             try {
-                var _ = fill(folder, source);
+                var _ = fill(folder, source, ANY_EPOCH);
                 try (RestoredTables tables = new RestoredTables(folder)) {
                     return restore.copy(tables, name, source.expiryMillis());
                 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.Table;
 import io.twinlog.server.json.Input;
@@ -63,7 +64,14 @@ abstract class RowCommand extends ClientCommand {
         // Checked here, so that a complaint names the argument and not a place in JSON that the user never saw.
         ValueJson.readColumns(object, table);
         step.set(field, object.node());
-        if (field.equals("set") && object.node() instanceof ObjectNode changes) {
+        if (field.equals("startsWith") && object.node() instanceof ObjectNode leading) {
+            int last = ValueJson.readKeyPrefix(object, table).size() - 1;
+            if (last < 0) {
+                throw ErrorCode.BAD_REQUEST.failure("--starts-with needs a column");
+            }
+            step.set("prefix", leading.deepCopy().without(table.columnAt(last).name()));
+            leading.retain(table.columnAt(last).name());
+        } else if (field.equals("set") && object.node() instanceof ObjectNode changes) {
             step.set("key", changes.deepCopy().retain(table.definition().key()));
             changes.remove(table.definition().key());
         }
@@ -155,10 +163,16 @@ abstract class RowCommand extends ClientCommand {
         @Option(names = "--prefix", description = "Delete every row that has these leading key columns.")
         boolean prefix;
 
+        @Option(
+                names = "--starts-with",
+                description = "Like --prefix, but the last of those columns need only begin so.")
+        boolean startsWith;
+
         @Override
         int run(Twinlog db) {
-            JsonTransactions.Answered answer =
-                    prefix ? send(db, "delete_prefix", "prefix", false) : send(db, "delete", "key", false);
+            JsonTransactions.Answered answer = prefix || startsWith
+                    ? send(db, "delete_prefix", startsWith ? "startsWith" : "prefix", false)
+                    : send(db, "delete", "key", false);
             String when = " at version " + answer.result().version();
             if (answer.result().steps().getFirst() instanceof StepResult.Count deleted) {
                 return report(answer.json(), "rows deleted" + when + ": " + deleted.count());

@@ -31,7 +31,8 @@ import picocli.CommandLine.Parameters;
             SeatsCommand.Add.class,
             SeatsCommand.Remove.class,
             SeatsCommand.Replace.class,
-            SeatsCommand.Lost.class
+            SeatsCommand.Lost.class,
+            SeatsCommand.Prevail.class
         })
 final class SeatsCommand {
     private static final String SEAT = "NAME=HOST:PORT";
@@ -154,6 +155,22 @@ final class SeatsCommand {
                 new CredentialsCommand().confirm(options);
             }
             return report(done);
+        }
+    }
+
+    @Command(
+            name = "prevail",
+            description = {
+                "Keep the connected node's side of a fork, when the status asks for that choice.",
+                "The other side's nodes exit, and keep their files. Its commits are no longer served."
+            })
+    static final class Prevail extends Order {
+        @Override
+        int run(Twinlog db) {
+            if (options.addresses().size() != 1) {
+                throw ErrorCode.BAD_REQUEST.failure("give --connect the address of one node, of the side to keep");
+            }
+            return report(await(new Operator(db.onNode(options.addresses().getFirst())).prevail()));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.cluster.LinkStatus;
 import io.twinlog.node.integrity.IntegrityStatus;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.admin.SiteStatus;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.util.List;
@@ -39,6 +40,10 @@ final class StatusCommand extends ClientCommand {
             text.add("Waiting", status.waitingFor());
         }
         text.add("Cluster", status.clusterId());
+        SiteStatus site = status.site();
+        if (site != null && (site.otherSite() != null || !site.role().equals(SiteStatus.PRIMARY))) {
+            text.add("Site", site.describe());
+        }
         text.add(
                 "Lock manager", manager == null ? "none" : manager.node() + ", registration " + manager.registration());
         text.add("Epoch", status.epoch() + (reset == null ? "" : ", since " + reset.at() + ": " + reset.cause()));
@@ -86,6 +91,23 @@ final class StatusCommand extends ClientCommand {
                                 memory.historyBytes() >> 20,
                                 memory.cacheBytes() >> 20,
                                 memory.heapBytes() >> 20));
+        NodeStatus.Disk disk = status.disk();
+        if (disk != null) {
+            text.add(
+                    "Disk",
+                    "%s used, %s free of %s"
+                            .formatted(
+                                    Amounts.bytes(disk.usedBytes()),
+                                    Amounts.bytes(disk.freeBytes()),
+                                    Amounts.bytes(disk.totalBytes())));
+        }
+        text.add(
+                "Backups",
+                status.backupAgeSeconds().isEmpty()
+                        ? "none"
+                        : status.backupAgeSeconds().entrySet().stream()
+                                .map(age -> age.getKey() + " " + Amounts.age(1000 * age.getValue()) + " old")
+                                .collect(Collectors.joining(", ")));
         List<ClusterStatus.SeatStatus> told = status.seats().stream()
                 .filter(seat -> seat.tableLimitBytes() > 0)
                 .toList();

@@ -12,12 +12,15 @@ import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.server.admin.NodeStatus;
+import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,11 +121,16 @@ final class TableCommand {
         @Override
         int run(Twinlog db) {
             Schema schema = db.tables().schema();
-            TextTable text = new TextTable("TABLE", "STORAGE", "KEY", "INDEXES");
+            TextTable text = new TextTable("TABLE", "STORAGE", "BYTES", "KEY", "INDEXES");
+            NodeStatus status = new Operator(db).status().join();
+            NodeStatus.Disk disk = status.disk();
+            Map<String, Long> sizes = new HashMap<>(status.memory().bytesByTable());
+            sizes.putAll(disk == null ? Map.of() : disk.bytesByTable());
             for (Table table : schema.tables()) {
                 text.add(
                         table.name(),
                         storage(table.definition()),
+                        sizes.containsKey(table.name()) ? Amounts.bytes(sizes.get(table.name())) : "-",
                         String.join(", ", table.definition().key()),
                         table.indexes().stream()
                                 .map(index -> index.definition().name())

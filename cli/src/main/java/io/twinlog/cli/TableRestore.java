@@ -122,7 +122,7 @@ public final class TableRestore implements AutoCloseable {
         return db.tables().schema().table(name);
     }
 
-    /** Returns its name. A cluster below feature level 6 takes no draft, so there the table has its final name at once. */
+    /** Returns its name. A name or a credential that allows no draft gets the table at once. */
     private String create(List<Column> columns, List<String> key) {
         String name = Drafts.nameFor(newName, ThreadLocalRandom.current().nextInt());
         try {

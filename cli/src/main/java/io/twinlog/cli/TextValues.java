@@ -19,7 +19,6 @@ import io.twinlog.server.json.ValueJson;
 import java.math.BigInteger;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,12 +70,7 @@ final class TextValues {
     }
 
     static Columns toColumns(List<String> arguments, Table table) {
-        Columns columns = Columns.NONE;
-        for (Map.Entry<String, Value> column :
-                ValueJson.readColumns(toObject(arguments, table), table).entrySet()) {
-            columns = columns.and(column.getKey(), column.getValue());
-        }
-        return columns;
+        return ValueJson.toColumns(toObject(arguments, table), table);
     }
 
     static @Nullable String toText(Value value) {
@@ -101,8 +95,11 @@ final class TextValues {
 
     static List<String> cells(Table table, List<Value> bySlot) {
         return columnNames(table).stream()
-                .map(column ->
-                        Objects.requireNonNullElse(toText(table.valueAt(bySlot, table.slotOf(column))), "(null)"))
+                .map(column -> cell(table.valueAt(bySlot, table.slotOf(column))))
                 .toList();
+    }
+
+    static String cell(Value value) {
+        return Objects.requireNonNullElse(toText(value), "(null)");
     }
 }

@@ -1,10 +1,11 @@
 package io.twinlog.cli;
 
-import io.twinlog.cli.users.ImportedUser;
+import io.twinlog.broker.Rows;
 import io.twinlog.client.Columns;
+import io.twinlog.management.Names;
 import io.twinlog.protocol.Value;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,29 +32,26 @@ final class UserOptions {
         return roles == null && tenant == null && clientIds == null;
     }
 
-    /** Only the columns that these options or the arguments speak of. Roles add up, and the option's tenant wins. */
+    /** For an import: only the columns that these options or the arguments speak of. Roles add up, and the option's tenant wins. */
     Columns columnsWith(List<String> ownRoles, @Nullable String ownTenant) {
         Columns columns = Columns.NONE;
         if (roles != null || !ownRoles.isEmpty()) {
             columns = columns.and(
                     "roles",
-                    Stream.concat(ownRoles.stream(), items(roles == null ? "" : roles).stream())
-                            .map(role -> ImportedUser.checkName(role, "a role"))
+                    Stream.concat(ownRoles.stream(), Rows.items(roles).stream())
+                            .map(role -> Names.check(role, "a role"))
                             .distinct()
                             .collect(Collectors.joining(",")));
         }
         String chosen = tenant == null ? ownTenant : tenant;
         if (chosen != null) {
-            columns = columns.and(
-                    "tenant", chosen.isEmpty() ? Value.NULL : Value.of(ImportedUser.checkName(chosen, "a tenant")));
+            columns = columns.and("tenant", chosen.isEmpty() ? Value.NULL : Value.of(Names.check(chosen, "a tenant")));
         }
-        return clientIds == null ? columns : columns.and("clientIds", String.join(",", items(clientIds)));
+        return clientIds == null ? columns : columns.and("clientIds", String.join(",", Rows.items(clientIds)));
     }
 
-    static List<String> items(String list) {
-        return Arrays.stream(list.split(",", -1))
-                .map(String::strip)
-                .filter(item -> !item.isEmpty())
-                .toList();
+    Map<String, Object> arguments() {
+        return BrokerCommand.arguments(
+                "roles", BrokerCommand.items(roles), "tenant", tenant, "clientIds", BrokerCommand.items(clientIds));
     }
 }

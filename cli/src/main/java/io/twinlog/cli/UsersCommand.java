@@ -1,25 +1,14 @@
 package io.twinlog.cli;
 
-import static io.twinlog.client.Columns.with;
-
-import io.twinlog.broker.Devices;
-import io.twinlog.broker.Users;
-import io.twinlog.broker.passwords.PasswordHash;
-import io.twinlog.cli.users.ImportedUser;
-import io.twinlog.client.Columns;
-import io.twinlog.client.Row;
-import io.twinlog.client.Scan;
-import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
+import io.twinlog.management.Done;
+import io.twinlog.management.UserOperations;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
+import io.twinlog.server.services.Operation;
 import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,50 +30,28 @@ import picocli.CommandLine.Parameters;
             UsersCommand.Remove.class
         })
 final class UsersCommand {
-    abstract static class OnUsers extends BrokerCommand {
-        Users users() {
-            return new Users(tables, _ -> {});
-        }
-    }
-
-    abstract static class OnOneUser extends OnUsers {
+    abstract static class OnOneUser extends BrokerCommand {
         @Parameters(paramLabel = "NAME")
         String name = "";
 
-        Columns key() {
-            return with("name", name);
+        <T> T onUser(Twinlog db, Operation<T> operation, Map<String, Object> arguments) {
+            arguments.put("name", name);
+            return perform(db, operation, arguments);
         }
 
-        Row existing(Optional<Row> row) {
-            return row.orElseThrow(() -> ErrorCode.CONDITION_FAILED.failure("there is no user " + Failure.quote(name)));
-        }
-
-        /** Runs in one transaction with a read of the user's row. */
-        Version withRow(Twinlog db, BiConsumer<Transaction, Optional<Row>> change) {
-            return db.transact(tx -> {
-                        change.accept(tx, tx.get(users().table(), key()));
-                        return true;
-                    })
-                    .version();
-        }
-
-        int update(Twinlog db, Columns changes, String done) {
-            return reportDone(
-                    withRow(
-                            db,
-                            (tx, row) -> tx.update(
-                                    users().table(), existing(row).key().and(changes))),
-                    described(done));
+        int change(Twinlog db, Map<String, Object> changes, String done) {
+            return reportDone(onUser(db, UserOperations.CHANGE, changes), described(done));
         }
 
         String described(String done) {
-            return "user " + TextTable.printable(name) + " " + done;
+            return "user " + name + " " + done;
         }
 
         /** A generated key is printed alone, so that a script can take it. */
-        int reportPassword(Version version, @Nullable String generated, String done) {
+        int reportPassword(UserOperations.Saved saved, String done) {
+            String generated = saved.password();
             return generated == null
-                    ? reportDone(version, described(done))
+                    ? reportDone(new Done(saved.epoch(), saved.version(), null), described(done))
                     : report(Json.object(json -> json.writeStringField("password", generated)), generated);
         }
     }
@@ -101,19 +68,9 @@ final class UsersCommand {
 
         @Override
         int run(Twinlog db) throws IOException {
-            ImportedUser.checkName(name, "a user's name");
-            Columns user = key().and(given.columnsWith(List.of(), null))
-                    .and("enabled", true)
-                    .and("keyHash", password.newHash());
-            users().create(db).join();
-            Version version = withRow(db, (tx, row) -> {
-                if (row.isPresent()) {
-                    throw ErrorCode.ROW_EXISTS.failure(
-                            "the user " + Failure.quote(name) + " exists; see users change and users password");
-                }
-                tx.insert(users().table(), user);
-            });
-            return reportPassword(version, password.generated(), "added");
+            Map<String, Object> user = password.arguments();
+            user.putAll(given.arguments());
+            return reportPassword(onUser(db, UserOperations.ADD, user), "added");
         }
     }
 
@@ -127,8 +84,7 @@ final class UsersCommand {
             if (given.isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure("give --roles, --tenant or --client-ids");
             }
-            users().create(db).join();
-            return update(db, given.columnsWith(List.of(), null), "changed");
+            return change(db, given.arguments(), "changed");
         }
     }
 
@@ -146,17 +102,9 @@ final class UsersCommand {
 
         @Override
         int run(Twinlog db) throws IOException {
-            String fresh = password.newHash();
-            Version version = withRow(db, (tx, row) -> {
-                List<String> old = items(existing(row), "keyHash");
-                // A hash that stays as it is costs the connected devices no second check.
-                List<String> same = old.stream().filter(password::mayKeep).toList();
-                List<String> kept = keepOld ? old : same;
-                Failure.checkLimit(kept.size() + (same.isEmpty() ? 1 : 0), Users.MOST_PASSWORDS, "passwords of a user");
-                String hashes = String.join(",", kept) + (!same.isEmpty() ? "" : kept.isEmpty() ? fresh : "," + fresh);
-                tx.update(users().table(), key().and("keyHash", hashes));
-            });
-            return reportPassword(version, password.generated(), "has its new password");
+            Map<String, Object> change = password.arguments();
+            change.put("keepOld", keepOld);
+            return reportPassword(onUser(db, UserOperations.SET_PASSWORD, change), "has its new password");
         }
     }
 
@@ -166,16 +114,9 @@ final class UsersCommand {
     static final class Check extends OnOneUser {
         @Override
         int run(Twinlog db) throws IOException {
-            byte[] password = PasswordOptions.read();
-            Row row = existing(db.get(users().table(), key()));
-            if (items(row, "keyHash").stream()
-                    .flatMap(text -> PasswordHash.parse(text).stream())
-                    .noneMatch(hash -> hash.accepts(password))) {
-                throw ErrorCode.CONDITION_FAILED.failure("the password is wrong");
-            } else if (!Listed.of(row).enabled()) {
-                throw ErrorCode.CONDITION_FAILED.failure("the password is right, but the user is disabled");
-            }
-            return report(Records.json(Listed.of(row)), "the password is right");
+            return report(
+                    Records.json(onUser(db, UserOperations.CHECK, arguments("passwordBase64", PasswordOptions.read()))),
+                    "the password is right");
         }
     }
 
@@ -183,7 +124,7 @@ final class UsersCommand {
     static final class Disable extends OnOneUser {
         @Override
         int run(Twinlog db) {
-            return update(db, with("enabled", false), "disabled");
+            return change(db, arguments("enabled", false), "disabled");
         }
     }
 
@@ -191,8 +132,7 @@ final class UsersCommand {
     static final class Enable extends OnOneUser {
         @Override
         int run(Twinlog db) {
-            new Devices(db, tables).kickIfDisabled(name);
-            return update(db, with("enabled", true), "enabled");
+            return change(db, arguments("enabled", true), "enabled");
         }
     }
 
@@ -200,35 +140,12 @@ final class UsersCommand {
     static final class Remove extends OnOneUser {
         @Override
         int run(Twinlog db) {
-            return reportDone(
-                    withRow(
-                            db,
-                            (tx, row) ->
-                                    tx.delete(users().table(), existing(row).key())),
-                    described("removed"));
-        }
-    }
-
-    /** A user without its hashes. */
-    public record Listed(
-            String name,
-            boolean enabled,
-            List<String> roles,
-            @Nullable String tenant,
-            List<String> clientIds) {
-        static Listed of(Row row) {
-            String tenant = text(row, "tenant");
-            return new Listed(
-                    row.getString("name"),
-                    !row.isNull("enabled") && row.getBoolean("enabled"),
-                    items(row, "roles"),
-                    tenant.isEmpty() ? null : tenant,
-                    items(row, "clientIds"));
+            return reportDone(onUser(db, UserOperations.REMOVE, arguments()), described("removed"));
         }
     }
 
     @Command(name = "list", description = "List the users by name, without their hashes.")
-    static final class ListAll extends OnUsers {
+    static final class ListAll extends BrokerCommand {
         @Option(names = "--tenant", paramLabel = "T", description = "Only this tenant's.")
         @Nullable
         String tenant;
@@ -242,14 +159,8 @@ final class UsersCommand {
 
         @Override
         int run(Twinlog db) throws IOException {
-            Stream<Listed> found = db.reads()
-                    .list(Scan.of(users().table()).from(with("name", prefix)))
-                    .map(Listed::of)
-                    .takeWhile(user -> user.name().startsWith(prefix))
-                    .filter(user -> (tenant == null || tenant.equals(user.tenant()))
-                            && (role == null || user.roles().contains(role)));
             return list(
-                    found,
+                    all(db, UserOperations.LIST, arguments("tenant", tenant, "role", role, "prefix", prefix)),
                     new TextTable("NAME", "ENABLED", "ROLES", "TENANT", "CLIENT IDS"),
                     user -> Stream.of(
                             user.name(),
@@ -258,14 +169,5 @@ final class UsersCommand {
                             user.tenant(),
                             String.join(",", user.clientIds())));
         }
-    }
-
-    /** A table of an earlier release may lack the column. */
-    private static String text(Row row, String column) {
-        return TextValues.columnNames(row.table()).contains(column) && !row.isNull(column) ? row.getString(column) : "";
-    }
-
-    private static List<String> items(Row row, String column) {
-        return UserOptions.items(text(row, column));
     }
 }

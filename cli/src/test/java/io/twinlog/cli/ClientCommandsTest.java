@@ -92,6 +92,28 @@ class ClientCommandsTest {
     }
 
     @Test
+    void rowsAreScannedAndDeletedByTopic() {
+        twinlog("table create topics --storage memory --key tenant:string,topic:string --column qos:int64")
+                .ok();
+        List.of("a/1/x", "a/1/y", "a/#", "ab")
+                .forEach(topic ->
+                        twinlog("put topics tenant=t qos=1 topic=" + topic).ok());
+
+        assertThat(twinlog("scan topics --matches-filter topic=+/+/x --columns topic --json")
+                        .ok()
+                        .lines())
+                .containsExactly("{\"topic\":\"a/1/x\"}");
+        assertThat(twinlog("scan topics --matches-topic topic=a --columns qos,topic")
+                        .ok()
+                        .split("\\s+", -1))
+                .containsSubsequence("1", "a/#")
+                .doesNotContain("t", "ab");
+        assertThat(twinlog("count topics --matches-filter topic=a#").err()).contains("not a whole level");
+        assertThat(twinlog("delete topics tenant=t --starts-with topic=a/").ok())
+                .endsWith(": 3\n");
+    }
+
+    @Test
     void aTableIsChangedAndCountedAndAKeyedTransactionRunsOnce() {
         twinlog("table create tiers --storage disk --key id:int64 --column old:string,n:int64")
                 .ok();
@@ -172,6 +194,28 @@ class ClientCommandsTest {
         }
         twinlog("limits remove --tenant acme").ok();
         assertThat(twinlog("limits list --json").ok()).isEmpty();
+    }
+
+    @Test
+    void ownerlessSessionsAreAssignedAndBrokersForgotten() {
+        twinlog("sessions assign --tables old --same-name").ok();
+        twinlog("sessions assign --tables old --user ada --prefix p7-").ok();
+        twinlog("sessions assign --tables old --user ada --first-user").failed(2);
+        assertThat(twinlog("sessions heirs --tables old").ok())
+                .containsPattern("p7- +user +ada")
+                .contains("same_name");
+
+        try (Broker broker = Broker.of("gone", cluster.seatAddresses(), Twinlog::options)
+                .tables("old")
+                .open()) {
+            broker.ready().join();
+            broker.sessionAudit().list(List.of(), false);
+            broker.sessionAudit().list(List.of("pump"), false);
+        }
+        assertThat(twinlog("sessions brokers --tables old").ok()).containsPattern("gone +false");
+        assertThat(json(twinlog("sessions forget gone --tables old --json").ok()))
+                .hasToString("{\"sessions\":1}");
+        assertThat(twinlog("sessions forget gone --tables old").failed(3)).contains("gone");
     }
 
     @Test

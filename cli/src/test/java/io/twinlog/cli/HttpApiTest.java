@@ -198,6 +198,23 @@ class HttpApiTest {
     }
 
     @Test
+    void aWatchResumesFromTheCursorOfAnAnswerOrOfAnEvent() {
+        create("resumed", "disk", "id:string");
+        List<JsonNode> answers = Stream.of("a", "b", "c")
+                .map(id -> http.tx(put("resumed", "{\"id\": \"" + id + "\"}")).ok())
+                .toList();
+        JsonNode last = answers.getFirst();
+        for (JsonNode answer : answers.subList(1, 3)) {
+            try (Stream<JsonNode> watch =
+                    http.watch("table=resumed&after=" + last.get("cursor").asText())) {
+                last = watch.filter(event -> event.has("row")).findFirst().orElseThrow();
+            }
+            assertThat(last.get("cursor")).isEqualTo(answer.get("cursor"));
+        }
+        http.get("/v1/watch?table=resumed&after=1.2.3.4").refused(400, "bad_request");
+    }
+
+    @Test
     void aWatchOfSeveralTablesNamesEachChangesTableAndTime() {
         create("left", "disk", "id:string");
         create("right", "disk", "id:string");

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.server.json.WatchLines;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -164,8 +166,10 @@ class HttpClusterTest {
         http.tx(PUT.formatted("held", 1)).ok();
         Http other = new Http(cluster.node(follower).http());
         cluster.pause(manager, third);
-        var held = CompletableFuture.supplyAsync(() -> other.tx(PUT.formatted("held", 2)), Thread::startVirtualThread);
-        Thread.sleep(300);
+        // Only a large request shows in the metrics.
+        String large = PUT.formatted("held", 2) + " ".repeat(100_000);
+        var held = CompletableFuture.supplyAsync(() -> other.tx(large), Thread::startVirtualThread);
+        assertThat(Waiting.until(this::holdsARequest, Duration.ofMinutes(1))).isTrue();
         // This opens the connection that is still there when the node no longer listens.
         Http.Reply status = http.get("/v1/status");
 
@@ -180,6 +184,13 @@ class HttpClusterTest {
         stopped.join();
         assertThat(status.refused(503, "unavailable")).contains("stopping");
         assertThat(held.join().body().at("/error/message").asText()).contains("in time");
+    }
+
+    private boolean holdsARequest() {
+        return http.text("/metrics")
+                .lines()
+                .filter(line -> line.startsWith("twinlog_http_held_bytes{stage=\"requests\""))
+                .anyMatch(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))) > 0);
     }
 
     @Test

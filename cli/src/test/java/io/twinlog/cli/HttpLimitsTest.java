@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -217,6 +219,43 @@ class HttpLimitsTest {
         db.tables().drop("watched");
     }
 
+    /** For three seconds it reads at a tenth of the rate that a reader must keep up while others wait for its memory. */
+    @Test
+    void aSlowWatcherThatHoldsUpNobodyGetsPastALargeTransaction() throws IOException {
+        db.tables().create(memoryTable("large").key("id", INT64).column("text", STRING));
+        Socket watcher = send(follower, ROOT, "GET /v1/watch?table=large", "");
+        assertThat(statusOf(watcher)).isEqualTo("200");
+        Steps steps = new Steps();
+        IntStream.range(0, 9900).forEach(id -> steps.put("large", with("id", id).and("text", "x".repeat(1600))));
+        db.run(steps);
+
+        for (int piece = 0; piece < 30; piece++) {
+            watcher.getInputStream().skipNBytes(2 << 10);
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+        watcher.getInputStream().skipNBytes(9900 * 1600);
+        assertThat(watcher.getInputStream().read()).isNotNegative();
+        db.tables().drop("large");
+    }
+
+    @Test
+    void theFirstReadThatNeedsTheRoomOfAStalledReaderGetsIt() throws IOException {
+        db.tables().create(memoryTable("bulky").key("id", INT64).column("text", STRING));
+        IntStream.range(0, 15).forEach(id -> db.put("bulky", with("id", id).and("text", "x".repeat(1_000_000))));
+        String gets = IntStream.range(0, 15)
+                .mapToObj(id -> GET.formatted("bulky", id))
+                .collect(Collectors.joining(","));
+        Http http = as(ROOT, follower);
+        assertThat(statusOf(send(follower, ROOT, "POST /v1/tx", "{\"timeoutMs\": 60000, \"steps\": [" + gets + "]}")))
+                .isEqualTo("200");
+        assertThat(Waiting.until(() -> metric(http, "http_slow_readers") == 1, PATIENCE))
+                .isTrue();
+
+        assertThat(patiently(http, gets).ok().get("results")).hasSize(15);
+        assertThat(metric(http, "http_slow_readers")).isZero();
+        db.tables().drop("bulky");
+    }
+
     @Test
     void credentialsShareOneWideSchema() {
         List<String> names = IntStream.range(0, FULL_SIZE ? 800 : 200)
@@ -317,15 +356,24 @@ class HttpLimitsTest {
     }
 
     @Test
-    void aWriteThatWaitsForALockManagerIsDroppedWithItsCaller() throws IOException, InterruptedException {
+    void aWriteThatWaitsForALockManagerIsDroppedWithItsCaller() throws IOException {
         Http http = as(newReaders("prober", 1).getFirst(), follower);
         patiently(as(ROOT, follower), PUT.formatted(4)).ok();
         String[] others = Stream.of("n1", "n2", "n3")
                 .filter(name -> !name.equals(follower))
                 .toArray(String[]::new);
         cluster.pause(others);
-        // By then the node has given up its connections to the silent lock manager, so it sends nothing there.
-        Thread.sleep(5000);
+        // Once a write is refused unsent, the node has given up its connections to the silent lock manager.
+        String probe = "{\"timeoutMs\": 500, \"steps\": [" + PUT.formatted(4) + "]}";
+        assertThat(Waiting.until(
+                        () -> as(ROOT, follower)
+                                .send("POST", "/v1/tx", probe)
+                                .body()
+                                .at("/error/outcome")
+                                .asText()
+                                .equals("not_applied"),
+                        PATIENCE))
+                .isTrue();
         double refused = metric(http, "failures_total{code=\"unavailable\"}");
         try (Socket _ = send(
                 follower, ROOT, "POST /v1/tx", "{\"timeoutMs\": 60000, \"steps\": [" + PUT.formatted(200) + "]}")) {

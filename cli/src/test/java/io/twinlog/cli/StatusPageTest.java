@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,7 +51,7 @@ class StatusPageTest {
             await(browser, "//*[@id='verdict'][.='Ready']");
             await(browser, "//*[@id='lock-manager'][.='" + manager + "']");
             await(browser, "//*[@id='may-lose'][.='yes']");
-            assertThat(browser.findElements(By.cssSelector("#seats tr"))).hasSize(3);
+            await(browser, "//*[@id='seats'][count(tr)=3]");
 
             long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
             while (!browser.executeScript("return [...document.querySelectorAll('#latency path, #rate path')]"
@@ -60,6 +62,7 @@ class StatusPageTest {
             }
 
             findDevices(browser, http);
+            findCulprit(browser, http);
 
             cluster.kill(others.get(1));
             await(browser, "//*[@id='may-lose'][.='no']");
@@ -97,8 +100,29 @@ class StatusPageTest {
         await(browser, "//*[@id='devices']/tr[td='<i>odd</i>']");
     }
 
+    private static void findCulprit(ChromeDriver browser, Http http) {
+        await(browser, "//*[@id='disk'][contains(., 'free')]");
+        await(browser, "//*[@id='backup'][.='none']");
+        await(browser, "//*[@id='tables']/tr[1][td='mqtt_clients'][contains(td[last()], 'KiB')]");
+        String busy = "{\"op\": \"put\", \"table\": \"mqtt_clients\", \"row\": {\"id\": \"<b>busy</b>\"}}";
+        long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        while (!String.valueOf(browser.executeScript("return document.querySelector('#top-keys tr')?.textContent"))
+                .contains("<b>busy</b>")) {
+            assertThat(System.nanoTime())
+                    .as("the busiest key comes first, as text")
+                    .isLessThan(deadline);
+            http.tx(busy).ok();
+        }
+        await(browser, "//*[@id='top-programs']/tr[td='put mqtt_clients']");
+    }
+
+    /** The page replaces its rows all the time, so one script both finds an element and looks at it. */
     private static void await(ChromeDriver browser, String path) {
-        assertThat(browser.findElement(By.xpath(path)).isDisplayed()).isTrue();
+        String isShown = "return document.evaluate(arguments[0], document).iterateNext()?.checkVisibility() ?? false";
+        assertThat(Waiting.until(
+                        () -> Objects.equals(browser.executeScript(isShown, path), true), Duration.ofMinutes(1)))
+                .as(path)
+                .isTrue();
     }
 
     private static ChromeDriver openBrowser(Path profile) {

@@ -7,11 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.launcher.LocalCluster;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import java.io.PrintStream;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -144,23 +139,10 @@ class UsersCommandTest {
     }
 
     private static String users(int exitCode, String words, byte[] input) {
-        String[] arguments = ("users " + words + " --timeout-ms 60000 --tables t" + tables + " --connect "
-                        + cluster.seatAddresses().getFirst())
-                .split(" ", -1);
-        ByteArrayOutputStream printed = new ByteArrayOutputStream();
-        InputStream realIn = System.in;
-        PrintStream realOut = System.out;
-        System.setIn(new ByteArrayInputStream(input));
-        System.setOut(new PrintStream(printed, true, UTF_8));
-        try {
-            int ended = Main.commandFor(arguments)
-                    .setErr(new PrintWriter(printed, true, UTF_8))
-                    .execute(arguments);
-            assertThat(ended).as("%s: %s", words, printed.toString(UTF_8)).isEqualTo(exitCode);
-            return printed.toString(UTF_8);
-        } finally {
-            System.setIn(realIn);
-            System.setOut(realOut);
-        }
+        return Commands.run(
+                exitCode,
+                "users " + words + " --tables t" + tables + " --connect "
+                        + cluster.seatAddresses().getFirst(),
+                input);
     }
 }

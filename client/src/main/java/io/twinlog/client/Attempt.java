@@ -11,10 +11,10 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.program.Step;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -169,13 +169,14 @@ final class Attempt {
             return underLocks(Ending.CONTINUE, piece);
         }
         Piece read = writeCount == 0 ? piece : client.pieces.of(reads);
-        int row = HotRows.hash(read, unchecked.size() + Math.min(writeCount, 1));
+
         if (read.statement().mayWrite()) {
             return underLocks(Ending.CONTINUE, piece);
         }
         Result ahead = takeReadAhead(read);
-        if (isHot(row) && canWait(reads)) {
-            return turn != null ? readHotRow(writes, read) : awaitTurn(row, writes, read);
+        OptionalInt hotRow = firstHot(HotRows.hashes(read, unchecked.size() + Math.min(writeCount, 1)));
+        if (hotRow.isPresent() && canWait(reads)) {
+            return turn != null ? readHotRow(writes, read) : awaitTurn(hotRow.getAsInt(), writes, read);
         } else if (ahead != null) {
             onRead(writes, read, ahead);
             return answered(ahead);
@@ -268,8 +269,13 @@ final class Attempt {
         return asked;
     }
 
-    private boolean isHot(int row) {
-        return client.hotRows.contains(row, client.timing) || (!contended.isEmpty() && contended.contains(row));
+    private OptionalInt firstHot(int[] rows) {
+        for (int row : rows) {
+            if (client.hotRows.contains(row, client.timing) || (!contended.isEmpty() && contended.contains(row))) {
+                return OptionalInt.of(row);
+            }
+        }
+        return OptionalInt.empty();
     }
 
     /** Earlier reads may have changed during a long wait. Finding that out at the commit would waste the row's time too. */
@@ -287,7 +293,7 @@ final class Attempt {
      * that an attempt which can no longer commit does not take up the row's time.
      */
     private CompletableFuture<Result> readHotRow(List<Step> writes, Piece read) {
-        boolean mayAddReads = read.steps().size() == 1 && client.catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
+        boolean mayAddReads = read.steps().size() == 1;
         boolean checks = mayAddReads && hasRead && locked == null && heldWrites.isEmpty() && steps <= FEW_PIECES;
         ReadAhead.Trip trip = new ReadAhead.Trip(read, table -> mayAddReads && isInMemory(table));
         Piece sent;
@@ -533,9 +539,11 @@ final class Attempt {
         contended = new ArrayList<>();
         for (int place = 0; place < sent.size(); place++) {
             Piece piece = sent.get(place).piece();
-            if (!piece.statement().mayWrite() && Overlap.mayChange(heldWrites, piece.steps())) {
-                int row = HotRows.hash(piece, place);
-                if (mode != Mode.STALE || turn != null || !client.hotRows.isFutile(row, client.timing)) {
+            int[] rows = piece.statement().mayWrite() ? new int[0] : HotRows.hashes(piece, place);
+            for (int step = 0; step < rows.length; step++) {
+                int row = rows[step];
+                if (Overlap.mayChange(heldWrites, piece.steps().subList(step, step + 1))
+                        && (mode != Mode.STALE || turn != null || !client.hotRows.isFutile(row, client.timing))) {
                     contended.add(row);
                     client.hotRows.add(row, client.timing);
                 }

@@ -13,9 +13,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.RequestEncoder;
-import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -143,7 +141,8 @@ record Calls(
         boolean hasEffect = !(command instanceof Command.ReadSchema
                 || command instanceof Command.ReadChanges
                 || command instanceof Command.ReadPastTables
-                || command instanceof Command.RenewLease);
+                || command instanceof Command.RenewLease
+                || (command instanceof Command.Site site && !site.writes()));
         return call(command, null, hasEffect, terms());
     }
 
@@ -183,7 +182,6 @@ record Calls(
 
     private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
-        private final boolean needsLevel5;
         private final boolean fitsButForItsRecord;
         private boolean answered;
 
@@ -200,7 +198,6 @@ record Calls(
                     && bytes() <= Limits.REQUEST_BYTES + KeyedRequests.SPARE_REQUEST_BYTES
                     && statement != null
                     && KeyedRequests.firstStepOfRecord(statement.program()) >= 0;
-            this.needsLevel5 = statement != null && statement.protocolVersion() > Wire.LOWEST_VERSION;
         }
 
         @Override
@@ -221,8 +218,6 @@ record Calls(
             boolean fits = client.backlog.add(weight());
             if (bytes() > Limits.REQUEST_BYTES && !fitsButForItsRecord) {
                 refuse(ErrorCode.TOO_LARGE, bytes() + " bytes in a request; the limit is " + Limits.REQUEST_BYTES);
-            } else if (needsLevel5 && client.catalog.protocolVersion() == Wire.LOWEST_VERSION) {
-                refuse(ErrorCode.INCOMPATIBLE, Step.Selection.NEEDS_LEVEL);
             } else if (!fits && !isRenewal()) {
                 driver().executeSoon(core()::onOverflow);
                 refuse(

@@ -3,11 +3,11 @@ package io.twinlog.client;
 import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,17 +62,19 @@ final class ChangeFeed implements Watch.Source {
 
     /** Gives the version after which the watch begins. */
     private CompletableFuture<Version> checkTables(Version now) {
-        if (calls.core().catalog().protocolVersion() < Wire.RELEASE_0_6_VERSION) {
-            throw TwinlogException.of(ErrorCode.INCOMPATIBLE, "a watch of several tables needs feature level 5");
-        } else if (after != null && after.compareTo(now) > 0) {
+        if (after != null && after.compareTo(now) > 0) {
             throw TwinlogException.of(
                     ErrorCode.BAD_REQUEST, "version " + after + " is in the future; the latest is " + now);
         }
         reader.through = now;
         return reader.readPage(now).exceptionallyCompose(this::unlessDropped).thenApply(empty -> {
             begunUnder = calls.core().catalog().newest();
+            Version start = after == null ? now : after;
+            if (start.diskIndex() != 0) {
+                reader.notePublished(start, start.diskIndex());
+            }
             reader.noteNode(empty.seen());
-            reader.through = after == null ? now : after;
+            reader.through = start;
             followingUntil = calls.timing().now() + LONGEST_SILENCE;
             return reader.through;
         });
@@ -101,7 +103,9 @@ final class ChangeFeed implements Watch.Source {
             // A version below the reader's is of another history, and its page is a gap.
             whenDone(new Reads(calls, false).versionAsync(), until -> {
                 checkNoneIsReplaced();
-                goOn(!reader.through.equals(until), until, askedAt);
+                // A gap that ends where a new site starts says that nothing was missed, so no read may end there.
+                boolean waits = Generations.isSwitch(reader.through, until);
+                goOn(!waits && !reader.through.equals(until), until, askedAt);
             });
         }
     }

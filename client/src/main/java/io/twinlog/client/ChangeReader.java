@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A watch's place in the change log. It turns pages of that log into events. Only the event thread may use it. */
 final class ChangeReader {
+    /** No commit has so low a disk index. It stands in the cursor of a version by which every commit is settled. */
+    private static final long BEFORE_ANY_COMMIT = 1;
+
     final Calls calls;
     final List<String> tables;
     private final List<Value> prefix;
@@ -34,12 +37,12 @@ final class ChangeReader {
     Version through = Version.ZERO;
 
     /**
-     * The disk index of the last commit that the listener got as it was published. If a reset has since moved that commit or
-     * earlier ones to the end of their epoch, they come again, with that index in their versions.
+     * The listener needs no commit up to this disk index, or zero if that is not known. If a reset moves such commits to the
+     * end of their epoch, they come again, with their indexes in their versions.
      */
     private long lastDiskIndex;
 
-    /** The listener may have had changes up to this version whose disk indexes are not known, as from an earlier watch. */
+    /** The listener may have had changes up to this version whose disk indexes are not known, as if it began at a plain version. */
     private Version heardThrough = Version.ZERO;
 
     /** The listener's rows may depend on the commits up to here, so it gets a gap if they have gone. */
@@ -47,6 +50,8 @@ final class ChangeReader {
 
     /** It grows while reads run out of time, since a commit comes whole however slow the link is. */
     private long patienceNanos;
+
+    private final PageCredit credit = new PageCredit();
 
     /** The size of the last page, if that found no room. */
     private volatile long declinedBytes;
@@ -72,6 +77,20 @@ final class ChangeReader {
         }
     }
 
+    /** The listener has had every change of the commits that a node had published. */
+    void noteCurrent(HistoryPosition published) {
+        if (published.history().epoch() == through.epoch() && published.diskIndex() > lastDiskIndex) {
+            notePublished(through, published.diskIndex());
+        }
+    }
+
+    /** A version that the listener has reached, in the form from which another watch goes on exactly. */
+    Version cursorAt(Version reached) {
+        return reached.epoch() == through.epoch() && !reached.isBound()
+                ? reached.withCounterpart(lastDiskIndex)
+                : reached;
+    }
+
     /** A node of another history with the same epoch does not count. */
     void noteNode(HistoryPosition published) {
         boolean isFurther = published.history().equals(seen.history()) && published.diskIndex() > seen.diskIndex();
@@ -81,11 +100,11 @@ final class ChangeReader {
         }
     }
 
-    /** The listener has been told to forget what it knew before this version. */
+    /** The listener begins here, or has been told to forget what it knew before this version. */
     void restartAt(Version start) {
         through = start;
         seen = HistoryPosition.UNKNOWN;
-        notePublished(start, 0);
+        notePublished(start, start.diskIndex());
     }
 
     /** Any thread may ask. */
@@ -108,12 +127,13 @@ final class ChangeReader {
         declinedBytes = 0;
         long askedAt = calls.timing().now();
         return calls.withTimeout(Duration.ofNanos(patienceNanos))
-                .call(new Command.ReadChanges(tables, prefix, through, until, seen))
-                .whenComplete((result, error) -> allowForRead(calls.timing().now() - askedAt))
+                .call(new Command.ReadChanges(tables, prefix, through, until, seen).withCredit(credit.bytes()))
+                .whenComplete((result, error) -> allowForRead(calls.timing().now() - askedAt, error != null))
                 .whenComplete((result, error) -> noteAnswer(error))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
-
+                    credit.onPage(
+                            page.through().compareTo(until) < 0, calls.timing().now() - askedAt);
                     return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
                 });
     }
@@ -145,7 +165,7 @@ final class ChangeReader {
         if (page.isGap()
                 || page.epoch() != heardThrough.epoch()
                 || heardThrough.position() <= page.sureThrough()
-                || heardThrough.position() >= Version.END_OF_EPOCH) {
+                || heardThrough.isBound()) {
             return false;
         }
         return isMovedIn(heardThrough.epoch(), page.through())
@@ -156,7 +176,7 @@ final class ChangeReader {
     }
 
     private static boolean isMovedIn(long epoch, Version version) {
-        return version.epoch() == epoch && version.position() >= Version.END_OF_EPOCH;
+        return version.epoch() == epoch && version.isBound();
     }
 
     /** Sends a page to the listener, and goes on, on the event thread, once that has dealt with it. One that finds no room is dropped. */
@@ -165,6 +185,7 @@ final class ChangeReader {
         Runnable release = calls.core().pages().hold(bytes).orElse(null);
         if (release == null) {
             declinedBytes = bytes;
+            credit.reset();
             onDropped.accept(noRoom());
             return;
         }
@@ -212,8 +233,15 @@ final class ChangeReader {
     }
 
     private void advance(List<WatchEvent.Change> changes, Version end) {
-        tell(new WatchEvent.Changes(changes, end));
+        tell(new WatchEvent.Changes(changes, settled(end)));
         through = end;
+        if (!end.isBound()) {
+            notePublished(end, Math.max(lastDiskIndex, BEFORE_ANY_COMMIT));
+        }
+    }
+
+    private static Version settled(Version ofTheLog) {
+        return ofTheLog.isBound() ? ofTheLog : ofTheLog.withCounterpart(BEFORE_ANY_COMMIT);
     }
 
     private List<WatchEvent.Change> changesOf(ChangePage page) {
@@ -222,9 +250,9 @@ final class ChangeReader {
         for (ChangePage.Run run : page.runs()) {
             ColumnNames names = known.computeIfAbsent(run.table(), this::namesOf);
             for (Reply.Change change : run.changes()) {
-                long diskIndex = change.position() - Version.END_OF_EPOCH;
-                if (diskIndex < 0 || diskIndex > lastDiskIndex || page.epoch() != through.epoch()) {
-                    changes.add(Watch.decode(change, page.epoch(), run.table().id(), names));
+                Version version = settled(new Version(page.epoch(), change.position()));
+                if (!isMovedIn(through.epoch(), version) || version.diskIndex() > lastDiskIndex) {
+                    changes.add(Watch.decode(change, version, run.table().id(), names));
                 }
             }
         }
@@ -264,7 +292,10 @@ final class ChangeReader {
         mailbox.execute(() -> listener.accept(event));
     }
 
-    private void allowForRead(long lastNanos) {
+    private void allowForRead(long lastNanos, boolean hasFailed) {
+        if (hasFailed) {
+            credit.reset();
+        }
         patienceNanos = Math.min(Math.max(calls.timeoutNanos(), 2 * lastNanos), Limits.CALL_TIMEOUT_MS * Timing.MS);
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.client.port.Driver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -10,6 +11,11 @@ public final class ClientThreads {
 
     ClientThreads(Calls calls) {
         this.calls = calls;
+    }
+
+    /** What the client runs on. Its clocks, random numbers and tasks go on after the client has closed. */
+    public Driver driver() {
+        return calls.driver();
     }
 
     /** A steady clock, in nanoseconds. */

@@ -86,7 +86,8 @@ public final class Columns {
         return new Columns(Collections.unmodifiableMap(joined));
     }
 
-    Map<String, Expression> values() {
+    /** By the columns' names, such as to tell where a {@link Scan} goes on. Do not change it. */
+    public Map<String, Expression> values() {
         return values;
     }
 

@@ -10,7 +10,6 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -67,13 +66,22 @@ final class GapFiller implements Subscription.Listener {
 
     @Override
     public void onStarted(Version after) {
-        reader.through = after;
+        reader.restartAt(after);
         next.onStarted(after);
     }
 
     @Override
     public void onAccepted(HistoryPosition published) {
         inTurn(() -> reader.noteNode(published));
+    }
+
+    @Override
+    public void onCurrent(HistoryPosition published) {
+        inTurn(() -> {
+            if (droppedThrough == null && isInChangeLog()) {
+                reader.noteCurrent(published);
+            }
+        });
     }
 
     @Override
@@ -112,11 +120,16 @@ final class GapFiller implements Subscription.Listener {
             finished.run();
             return;
         }
-        next.onChanges(batch, names, shared, finished);
+        List<Reply.Change> changes = batch.changes();
+        long diskIndex = changes.isEmpty() ? 0 : changes.get(changes.size() - 1).diskIndex();
+        Version cursor = diskIndex == 0
+                ? reader.cursorAt(batch.through())
+                : batch.through().withCounterpart(diskIndex);
+        Version told = isInChangeLog() ? cursor : batch.through();
+        next.onChanges(new Reply.Changes(batch.sequence(), batch.tableId(), changes, told), names, shared, finished);
         reader.through = batch.through();
-        if (!batch.changes().isEmpty()) {
-            Reply.Change last = batch.changes().get(batch.changes().size() - 1);
-            reader.notePublished(new Version(batch.through().epoch(), last.position()), last.diskIndex());
+        if (diskIndex != 0) {
+            reader.notePublished(batch.through(), diskIndex);
         }
         spared = false;
         skipped = false;
@@ -158,6 +171,16 @@ final class GapFiller implements Subscription.Listener {
             } else {
                 skipTo(resumesAfter);
             }
+        });
+    }
+
+    @Override
+    public void onUnrecorded(Version resumesAfter) {
+        inTurn(() -> {
+            droppedThrough = null;
+            skipped = true;
+            reader.restartAt(resumesAfter);
+            next.onGap(resumesAfter);
         });
     }
 
@@ -205,14 +228,13 @@ final class GapFiller implements Subscription.Listener {
     }
 
     boolean isInChangeLog() {
-        return reader.calls.core().catalog().protocolVersion() >= Wire.RELEASE_0_6_VERSION
-                && reader.calls
-                        .core()
-                        .catalog()
-                        .newest()
-                        .find(reader.tables.get(0))
-                        .filter(table -> table.definition().storage() == Storage.DISK)
-                        .isPresent();
+        return reader.calls
+                .core()
+                .catalog()
+                .newest()
+                .find(reader.tables.get(0))
+                .filter(table -> table.definition().storage() == Storage.DISK)
+                .isPresent();
     }
 
     private void fill(Version until) {

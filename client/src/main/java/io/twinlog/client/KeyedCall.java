@@ -6,10 +6,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Reply;
-import io.twinlog.protocol.Value;
-import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
-import io.twinlog.protocol.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,10 +73,7 @@ public final class KeyedCall {
         return new KeyedWork(calls, record, work).start();
     }
 
-    /**
-     * Wait for this before closing the client straight after an answer. Otherwise nodes of release 0.6 can answer a later asking
-     * only while the commit is in their recent history.
-     */
+    /** Completes once the record of the last answer is final. Until then, a later asking may have to write that itself. */
     public CompletableFuture<Boolean> noted() {
         return noted;
     }
@@ -106,12 +100,9 @@ public final class KeyedCall {
 
         CompletableFuture<Result> start() {
             return kept.runKeeping(asking.inTime(), program, arguments, table)
-                    .thenCompose(result -> noteVersion(
-                            asking,
-                            record,
-                            table,
-                            result,
-                            calls.client().catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION))
+                    .thenCompose(result -> table.equals(RequestRecord.IN_MEMORY)
+                            ? CompletableFuture.completedFuture(result)
+                            : noteVersion(asking, record, table, result, true))
                     .exceptionallyCompose(thrown -> maySpill(thrown) ? spill(thrown) : explain(thrown));
         }
 
@@ -197,19 +188,17 @@ public final class KeyedCall {
     }
 
     /**
-     * A lock manager of release 0.6 leaves a record in memory without its version, so that is noted afterwards.
-     * On disk the nodes have written it already, but a reset
-     * changes it until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
+     * The nodes have written the version into a record on disk, but a reset changes it
+     * until the commit is settled. A note in the same epoch comes after that, so the answer waits for the note.
      *
-     * @param isSettled from feature level 5, the lock manager's own answer has waited for that
+     * @param isSettled whether this is the lock manager's own answer, which has waited for that
      */
     private CompletableFuture<Result> noteVersion(
             Asking asking, RequestRecord filed, String table, Result result, boolean isSettled) {
-        boolean isFinal = isSettled || table.equals(RequestRecord.IN_MEMORY);
-        Twinlog db = (isFinal ? asking.patiently() : asking.inTime().regardless()).inEpoch(result.epoch());
+        Twinlog db = (isSettled ? asking.patiently() : asking.inTime().regardless()).inEpoch(result.epoch());
         CompletableFuture<Result> note =
                 filed.note(db, table, with("answer", result.version().toString()));
-        if (isFinal) {
+        if (isSettled) {
             noted = note.handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);
         }
@@ -232,47 +221,8 @@ public final class KeyedCall {
         } else if (table.equals(RequestRecord.ON_DISK)) {
             return noteVersion(asking, record.at(row), table, record.keptResult(row, null), false);
         }
-        return versionOf(asking, row)
-                .thenCompose(version -> version.isPresent()
-                        ? noteVersion(asking, record.at(row), table, record.keptResult(row, version.get()), false)
-                        : awaitNote(asking));
-    }
-
-    /** The copy that ran the transaction may yet note its version. */
-    private CompletableFuture<Result> awaitNote(Asking asking) {
-        long pause = calls.timing().longestBackoff();
-        Supplier<CompletableFuture<Result>> lost = () -> CompletableFuture.failedFuture(versionIsLost());
-        return asking.nanosLeft() <= pause
-                ? lost.get()
-                : calls.after(pause).thenCompose(due -> recall(asking, RequestRecord.IN_MEMORY, null, lost));
-    }
-
-    /** Whoever ran the transaction has not noted its version, and may have died. The nodes' recent history may have it. */
-    private CompletableFuture<Optional<Version>> versionOf(Asking asking, Row row) {
-        CompletableFuture<Optional<Version>> version = calls.promise();
-        List<Value> key = List.of(row.value("key"), row.value(KeyedRequests.CALLER));
-        Version earlier = Version.fromBytes(row.getBytes("results"));
-        CompletableFuture<Watch> watch =
-                asking.inAnyEpoch().watchAsync(row.table().name(), key, earlier, event -> onEvent(event, version));
-        var unusedStart = watch.exceptionally(error -> {
-            version.complete(Optional.empty());
-            return null;
-        });
-        var unusedTimer = calls.after(asking.nanosLeft()).thenRun(() -> version.complete(Optional.empty()));
-        return version.whenComplete((found, error) -> {
-            var unused = watch.thenAccept(Watch::close);
-        });
-    }
-
-    private static void onEvent(WatchEvent event, CompletableFuture<Optional<Version>> version) {
-        if (event instanceof WatchEvent.Changes batch) {
-            batch.changes().stream()
-                    .filter(change -> change.oldRow() == null)
-                    .findFirst()
-                    .ifPresent(change -> version.complete(Optional.of(change.version())));
-        } else {
-            version.complete(Optional.empty());
-        }
+        // Only release 0.6 left a record in memory without its version.
+        return CompletableFuture.failedFuture(versionIsLost());
     }
 
     private static TwinlogException versionIsLost() {

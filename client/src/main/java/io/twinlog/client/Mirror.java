@@ -15,9 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A local copy of a table, for look-ups that may be a moment old. It never goes back in time. Changes arrive in commit
- * order, row by row, so a reader can see part of a transaction. If the table is dropped the copy is emptied, and fills
- * again from the next table of that name.
+ * A local copy of a table, for look-ups that may be a moment old. It never goes back in time, and each look-up sees
+ * a transaction whole or not at all. If the table is dropped the copy is emptied, and fills again from the next table of that name.
  *
  * <p>A look-up throws {@link TwinlogException.Refused} while the copy's {@link #age} is over the client's timeout.
  */
@@ -73,7 +72,7 @@ public final class Mirror implements AutoCloseable {
         return usableRows().map(copy -> copy.get(key));
     }
 
-    /** The rows whose leading key columns have these values, in no promised order. */
+    /** The rows whose leading key columns have these values, in no promised order. Each pass over them shows one moment. */
     public Collection<Row> withPrefix(List<Value> leading) {
         return usableRows().map(copy -> copy.withPrefix(leading)).orElse(List.of());
     }

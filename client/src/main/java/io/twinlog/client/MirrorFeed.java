@@ -165,7 +165,7 @@ final class MirrorFeed {
 
     private void onEvent(WatchEvent event) {
         if (event instanceof WatchEvent.Changes batch) {
-            batch.changes().forEach(this::apply);
+            apply(batch.changes());
             watchedThrough = batch.through();
             progressedAt = calls.timing().now();
             publish();
@@ -181,15 +181,12 @@ final class MirrorFeed {
         }
     }
 
-    private void apply(WatchEvent.Change change) {
-        RowMap target = listing == null ? rows : listing.rows;
-        if (change.newRow() == null) {
-            target.remove(change.row());
-        } else {
-            target.put(change.row());
-        }
+    private void apply(List<WatchEvent.Change> changes) {
+        (listing == null ? rows : listing.rows).apply(changes);
         if (listing != null && !listing.listed) {
-            listing.changed.add(RowMap.Key.of(change.row()));
+            for (WatchEvent.Change change : changes) {
+                listing.changed.add(RowMap.Key.of(change.row()));
+            }
         }
     }
 
@@ -259,7 +256,7 @@ final class MirrorFeed {
         }
         for (Row row : page.rows()) {
             if (!into.changed.contains(RowMap.Key.of(row))) {
-                into.rows.put(row);
+                into.rows.load(row);
             }
         }
         into.newestPage = latest(into.newestPage, page.version());

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one scan, as they were at one version. If there are more, {@link #next} says how to read them.
  *
- * @param skip null unless a filter has tested rows beyond these. It moves a scan past them
+ * @param skip null unless a filter has tested rows beyond these, or they have only chosen columns. It moves a scan past them
  */
 public record Page(
         List<Row> rows,

@@ -43,6 +43,7 @@ final class References {
             check(count.scan());
         } else if (step instanceof Step.DeletePrefix delete) {
             check(delete.prefix());
+            check(delete.startsWith());
         } else if (step instanceof Step.Abort abort) {
             check(abort.reason(), 1);
         } else if (step instanceof Step.If branch) {

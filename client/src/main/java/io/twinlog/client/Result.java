@@ -63,7 +63,9 @@ public final class Result {
         ByteSink out = new ByteSink(done.result().length);
         Results.write(out, steps().get(index));
         out.array()[0] = 0;
-        return new Result(new Reply.Done(done.sequence(), done.epoch(), done.position(), out.toByteArray()), names);
+        return new Result(
+                new Reply.Done(done.sequence(), done.epoch(), done.position(), done.counterpart(), out.toByteArray()),
+                names);
     }
 
     @Nullable
@@ -75,9 +77,9 @@ public final class Result {
         return done.epoch();
     }
 
-    /** The transaction's own if it wrote, and then a fencing token; otherwise that of the last write before it. */
+    /** The transaction's own if it wrote, which gives a {@linkplain Version#fencingToken fencing token}; otherwise that of the last write before it. */
     public Version version() {
-        return new Version(done.epoch(), done.position());
+        return new Version(done.epoch(), done.position(), done.counterpart());
     }
 
     /** The row as it was before the step. Empty if there was none, or if the step's branch was not taken. */
@@ -104,7 +106,7 @@ public final class Result {
     Page pageOf(@Nullable StepResult step) {
         if (step instanceof StepResult.Rows found) {
             List<Row> rows = found.rows().stream()
-                    .map(row -> toRow(found.tableId(), row))
+                    .map(row -> new Row(found.tableId(), names, row, found.chosen()))
                     .toList();
             byte[] last = found.last();
             return new Page(
@@ -159,6 +161,12 @@ public final class Result {
     /** The same results, which do not keep their program in memory. */
     public Result withoutProgram() {
         return new Result(done, names, null, ofWrite);
+    }
+
+    /** The same results with no cursor, as the record of a keyed call gives them again. */
+    public Result withoutCursor() {
+        Reply.Done plain = new Reply.Done(done.sequence(), done.epoch(), done.position(), done.result());
+        return version().isBound() ? this : new Result(plain, names, statement, ofWrite);
     }
 
     /** The same as the node that answered had it, which is what gave a page its order. */

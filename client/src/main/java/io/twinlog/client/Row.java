@@ -8,6 +8,7 @@ import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,17 @@ public final class Row {
     private final int tableId;
     private final ColumnNames names;
     private final StoredRow stored;
+    /** The slots of the columns that a scan has chosen. Null if the row is whole. */
+    private final @Nullable BitSet chosen;
     /** Decoded on first use. Threads may race to do it, and get equal immutable lists. */
     private @Nullable List<Value> columns;
 
     Row(int tableId, ColumnNames names, StoredRow stored) {
+        this(tableId, names, stored, null);
+    }
+
+    Row(int tableId, ColumnNames names, StoredRow stored, @Nullable BitSet chosen) {
+        this.chosen = chosen;
         this.tableId = tableId;
         this.names = names;
         this.stored = stored;
@@ -53,19 +61,36 @@ public final class Row {
     /** This one, if it has them already. */
     Row withNewestNames() {
         ColumnNames newest = names.newest();
-        return newest.equals(names) ? this : new Row(tableId, newest, stored);
+        return newest.equals(names) ? this : new Row(tableId, newest, stored, chosen);
     }
 
+    /** The columns that a scan has not chosen are null in it. */
     public StoredRow stored() {
         return stored;
     }
 
     public Value value(String column) {
         Table table = table();
-        int slot = TwinlogException.translating(() -> table.slotOf(column));
-        return table.slotCount() <= NARROW_COLUMNS && !table.isAdded(slot)
-                ? stored.column(slot, table.keyColumns())
-                : table.valueAt(columns(), slot);
+        int slot = requireRead(TwinlogException.translating(() -> table.slotOf(column)), column);
+        if (table.slotCount() > NARROW_COLUMNS) {
+            return table.valueAt(columns(), slot);
+        }
+        Value value = stored.column(slot, table.keyColumns());
+        return value != null ? value : table.defaultAt(slot);
+    }
+
+    private boolean wasRead(int slot) {
+        return chosen == null || chosen.get(slot) || slot < table().keyColumns();
+    }
+
+    /** Returns the slot. */
+    int requireRead(int slot, String column) {
+        if (!wasRead(slot)) {
+            throw TwinlogException.of(
+                    ErrorCode.NO_SUCH_COLUMN,
+                    table().name() + "." + column + " is not among the columns that the scan chose");
+        }
+        return slot;
     }
 
     public boolean isNull(String column) {
@@ -139,7 +164,9 @@ public final class Row {
     public String toString() {
         StringJoiner text = new StringJoiner(", ", table().name() + "{", "}");
         for (Column column : table().definition().columns()) {
-            text.add(column.name() + "=" + value(column.name()));
+            if (wasRead(table().slotOf(column.name()))) {
+                text.add(column.name() + "=" + value(column.name()));
+            }
         }
         return text.toString();
     }

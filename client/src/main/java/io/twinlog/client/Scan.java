@@ -151,12 +151,13 @@ public record Scan(
 
     /** Goes from the highest row to the lowest. {@link #from} is still the lower bound, and {@link #to} the upper. */
     public Scan descending() {
-        return with(new Step.Selection(true, selection.startsWith(), selection.where()));
+        return with(new Step.Selection(true, selection.startsWith(), selection.where(), selection.columns()));
     }
 
     /** Keeps only the rows in which the column that follows the {@link #prefix} begins with this string, or these bytes. */
     public Scan startsWith(Columns column) {
-        return with(new Step.Selection(selection.descending(), column.values(), selection.where()));
+        return with(
+                new Step.Selection(selection.descending(), column.values(), selection.where(), selection.columns()));
     }
 
     /**
@@ -171,7 +172,10 @@ public record Scan(
         }
         tests.add(test);
         return with(new Step.Selection(
-                selection.descending(), selection.startsWith(), new Condition.All(List.copyOf(tests))));
+                selection.descending(),
+                selection.startsWith(),
+                new Condition.All(List.copyOf(tests)),
+                selection.columns()));
     }
 
     /** A test that each of these columns, which may be any, stands in the relation to its value. */
@@ -187,6 +191,28 @@ public record Scan(
     /** A test that these columns have these values. */
     public Scan where(Columns columns) {
         return where(Condition.Relation.EQ, columns);
+    }
+
+    /**
+     * Keeps only the rows in which this column holds a topic that the MQTT filter matches. If the column is part of the scan's
+     * order, it skips the rows that cannot match.
+     */
+    public Scan matchesFilter(Columns filterByColumn) {
+        return where(Condition.Relation.MATCHES_FILTER, filterByColumn);
+    }
+
+    /** The reverse of {@link #matchesFilter}: the column holds an MQTT filter that matches this topic. */
+    public Scan matchesTopic(Columns topicByColumn) {
+        return where(Condition.Relation.MATCHES_TOPIC, topicByColumn);
+    }
+
+    /** Returns only these columns, and the key. Asking a row for any other is an error. */
+    public Scan columns(String... names) {
+        if (names.length == 0) {
+            throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a scan must return at least one column");
+        }
+        return with(
+                new Step.Selection(selection.descending(), selection.startsWith(), selection.where(), List.of(names)));
     }
 
     private Scan with(Step.Selection changed) {
@@ -217,7 +243,7 @@ public record Scan(
         Columns position = Columns.NONE;
         List<Value> values = last.stored().columns();
         for (String column : ordering) {
-            position = position.and(column, of.valueAt(values, of.slotOf(column)));
+            position = position.and(column, of.valueAt(values, last.requireRead(of.slotOf(column), column)));
         }
         return new Scan(table, index, prefix, from, to, position, limit, selection, last.origin(index, epoch));
     }

@@ -106,7 +106,12 @@ public final class Steps {
 
     /** Deletes every row whose leading key columns have these values. */
     public RangeStep deletePrefix(String table, Columns prefix) {
-        return range(quiet -> new Step.DeletePrefix(table, prefix.values(), quiet), null);
+        return deletePrefix(table, prefix, Columns.NONE);
+    }
+
+    /** The same for those of them in which the next column of the key begins with this string, or these bytes. */
+    public RangeStep deletePrefix(String table, Columns prefix, Columns startsWith) {
+        return range(quiet -> new Step.DeletePrefix(table, prefix.values(), quiet, startsWith.values()), null);
     }
 
     /** The steps that {@code then} adds run only if the condition holds. */

@@ -94,6 +94,10 @@ public final class Transaction {
         open().deletePrefix(table, prefix).quiet();
     }
 
+    public void deletePrefix(String table, Columns prefix, Columns startsWith) {
+        open().deletePrefix(table, prefix, startsWith).quiet();
+    }
+
     /** Locks a whole table, from the next round trip to the end. */
     public void lockTable(String table, boolean exclusive) {
         open().lockTable(table, exclusive);

@@ -198,8 +198,31 @@ public final class Twinlog implements AutoCloseable {
     }
 
     /**
-     * Watches disk tables in one stream, which has each transaction whole, once, and under its final version. It polls the
-     * cluster's change log ten times a second.
+     * Watches the rows that a scan chooses by {@link Scan#prefix}, {@link Scan#startsWith}, and {@link Scan#matchesFilter} or
+     * {@link Scan#matchesTopic} on columns of the key.
+     *
+     * @param after null for the changes that follow every transaction acknowledged before this call
+     */
+    public Watch watch(Scan rows, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return calls.await(() -> watchAsync(rows, after, listener));
+    }
+
+    public CompletableFuture<Watch> watchAsync(Scan rows, @Nullable Version after, Consumer<WatchEvent> listener) {
+        return Watch.open(calls, rows, after, null, listener);
+    }
+
+    /** Gives the present rows of such a scan, in pages of its limit, and then every change that follows them. */
+    public Watch listAndWatch(Scan rows, PresentRows present, Consumer<WatchEvent> listener) {
+        return calls.await(() -> listAndWatchAsync(rows, present, listener));
+    }
+
+    public CompletableFuture<Watch> listAndWatchAsync(Scan rows, PresentRows present, Consumer<WatchEvent> listener) {
+        return Watch.open(calls, rows, null, present, listener);
+    }
+
+    /**
+     * Watches disk tables, or memory tables, in one stream, which has each transaction whole, once, and under its final version.
+     * A change may come a tenth of a second later than in a watch of one table.
      *
      * @param after null for the changes that follow every transaction acknowledged before this call
      */
@@ -214,8 +237,19 @@ public final class Twinlog implements AutoCloseable {
 
     /** For {@code twinlog backup --follow}: the first disk commits after one version and up to another, in its own format. */
     public CompletableFuture<byte[]> readChangeLogAsync(Version after, Version until) {
-        return calls.call(new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN))
+        return readChangeLogAsync(after, until, 0);
+    }
+
+    /** The same in pages of up to so many bytes, from protocol version 6. */
+    public CompletableFuture<byte[]> readChangeLogAsync(Version after, Version until, int pageBytes) {
+        return calls.call(
+                        new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN, pageBytes))
                 .thenApply(Result::encoded);
+    }
+
+    /** For {@code twinlog standby}, from protocol version 6. The request and the result are in its own format. */
+    public CompletableFuture<Result> askSiteAsync(byte[] request, boolean writes) {
+        return calls.call(new Command.Site(request, writes));
     }
 
     /** A local copy of a table, returned once it is whole. */
@@ -290,6 +324,11 @@ public final class Twinlog implements AutoCloseable {
     /** Tells its cluster from any other, and from one that was restored from its backup. Zero until a node has answered. */
     public long clusterId() {
         return calls.client().catalog.clusterId();
+    }
+
+    /** Tells the two sites of a pair apart, which have one {@link #clusterId}. It changes when this client moves to the other. */
+    public long siteId() {
+        return calls.client().catalog.siteId();
     }
 
     /** An operator's request, such as {@code status}, to one node. The argument and the result are JSON. */

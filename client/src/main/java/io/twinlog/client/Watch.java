@@ -7,15 +7,18 @@ import io.twinlog.client.internal.Subscription;
 import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -73,23 +76,104 @@ public final class Watch implements AutoCloseable {
         return new Watch(calls, mailbox, listener, watch -> watch.new Feed(what, eager)).begin();
     }
 
-    /** Watches several disk tables. */
+    /**
+     * Watches the rows of a scan.
+     *
+     * @param present null unless it begins with the present rows
+     */
+    static CompletableFuture<Watch> open(
+            Calls calls,
+            Scan scan,
+            @Nullable Version after,
+            @Nullable PresentRows present,
+            Consumer<WatchEvent> listener) {
+        return underSchema(calls, schema -> {
+            Table table = schema.table(scan.table());
+            WatchedRows rows = new WatchedRows(scan, table);
+            Mailbox mailbox = new Mailbox(calls.driver());
+            if (present == null) {
+                return open(calls, table.name(), rows, after, mailbox, listener);
+            } else if (!table.definition().ordered() && scan.prefix().values().isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "table " + table.name() + " was created with ordered set to false, so a"
+                                + " watch that begins with the present rows needs a prefix that fixes column "
+                                + table.columnAt(0).name());
+            }
+            Scan ofThisTable = scan.withOrigin(
+                    Scan.Origin.of(table, schema.identities().of(table.id()).madeIn(), null, 0));
+            return new Watch(
+                            calls,
+                            mailbox,
+                            listener,
+                            watch -> new ListingFeed(calls, table, ofThisTable, rows, mailbox, present, watch))
+                    .begin();
+        });
+    }
+
+    static CompletableFuture<Watch> open(
+            Calls calls,
+            String table,
+            WatchedRows rows,
+            @Nullable Version after,
+            Mailbox mailbox,
+            Consumer<WatchEvent> listener) {
+        Command.Watch what = new Command.Watch(table, rows.leading(), after, rows.lastIsStart());
+        Calls.check(what);
+        Consumer<WatchEvent> sifting = event -> {
+            if (event instanceof WatchEvent.Changes batch) {
+                batch.changes().removeIf(change -> !rows.include(change.row()));
+            }
+            listener.accept(event);
+        };
+        return new Watch(calls, mailbox, sifting, watch -> watch.new Feed(what, false)).begin();
+    }
+
+    /** Watches several tables, which are all in memory or all on disk. */
     static CompletableFuture<Watch> open(
             Calls calls, List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
         if (tables.isEmpty()) {
             throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a watch needs a table");
         }
-        return new Watch(
-                        calls,
-                        new Mailbox(calls.driver()),
-                        listener,
-                        watch -> new ChangeFeed(
-                                watch.reader(tables, List.of()),
-                                calls,
-                                after,
-                                watch::onStarted,
-                                watch.started::completeExceptionally))
-                .begin();
+        Mailbox mailbox = new Mailbox(calls.driver());
+        return underSchema(calls, schema -> {
+            Failure.checkLimit(tables.size(), Limits.TABLES_PER_WATCH, "tables in a watch");
+            boolean inMemory = areInMemory(tables, after, schema);
+            Function<Watch, Source> source = watch -> inMemory
+                    ? new MergedFeed(calls, tables, after, mailbox, watch)
+                    : new ChangeFeed(watch.reader(tables, List.of()), calls, after, watch::onStarted, watch::refuse);
+            return new Watch(calls, mailbox, listener, source).begin();
+        });
+    }
+
+    /** A table that has taken its name since the watch's version does not tell where its predecessor was. */
+    private static boolean areInMemory(List<String> names, @Nullable Version after, Schema schema) {
+        List<Table> tables =
+                names.stream().flatMap(name -> schema.find(name).stream()).toList();
+        return tables.stream().allMatch(table -> table.definition().storage() == Storage.MEMORY)
+                && tables.stream()
+                        .anyMatch(table -> after == null
+                                || after.epoch() == 0
+                                || schema.identities()
+                                                .of(table.id())
+                                                .nameFreedAt()
+                                                .compareTo(after)
+                                        <= 0);
+    }
+
+    /** A watch that starts once its caller has cancelled the future is closed. */
+    private static CompletableFuture<Watch> underSchema(Calls calls, Function<Schema, CompletableFuture<Watch>> open) {
+        CompletableFuture<Watch> opened = calls.promise();
+        var unused = new Tables(calls)
+                .schemaAsync()
+                .thenCompose(schema -> TwinlogException.translating(() -> open.apply(schema)))
+                .whenComplete((watch, error) -> {
+                    if (error != null) {
+                        opened.completeExceptionally(TwinlogException.unwrap(error));
+                    } else if (!opened.complete(watch)) {
+                        watch.close();
+                    }
+                });
+        return opened;
     }
 
     private CompletableFuture<Watch> begin() {
@@ -101,7 +185,15 @@ public final class Watch implements AutoCloseable {
         return new ChangeReader(calls, tables, prefix, mailbox, this::tell);
     }
 
-    private void onStarted(Version after) {
+    void refuse(Throwable cause) {
+        started.completeExceptionally(cause);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void onStarted(Version after) {
         start = after;
         if (!started.complete(this)) {
             close();
@@ -138,7 +230,7 @@ public final class Watch implements AutoCloseable {
         calls.driver().execute(source::stop);
     }
 
-    private void tell(WatchEvent event) {
+    void tell(WatchEvent event) {
         if (!closed) {
             listener.accept(event);
         }
@@ -166,14 +258,15 @@ public final class Watch implements AutoCloseable {
     private WatchEvent.Changes decode(Reply.Changes batch, ColumnNames names) {
         List<WatchEvent.Change> changes = new ArrayList<>(batch.changes().size());
         for (Reply.Change change : batch.changes()) {
-            changes.add(decode(change, batch.through().epoch(), batch.tableId(), names));
+            Version version = new Version(batch.through().epoch(), change.position(), change.diskIndex());
+            changes.add(decode(change, version, batch.tableId(), names));
         }
         return new WatchEvent.Changes(changes, batch.through());
     }
 
-    static WatchEvent.Change decode(Reply.Change change, long epoch, int tableId, ColumnNames names) {
+    static WatchEvent.Change decode(Reply.Change change, Version version, int tableId, ColumnNames names) {
         return new WatchEvent.Change(
-                new Version(epoch, change.position()),
+                version,
                 row(names, tableId, change.key(), change.oldValue()),
                 row(names, tableId, change.key(), change.newValue()),
                 change.cause(),
@@ -191,11 +284,13 @@ public final class Watch implements AutoCloseable {
 
         Feed(Command.Watch what, boolean eager) {
             this.eager = eager;
-            ChangeReader reader = reader(List.of(what.table()), what.prefix());
-            reader.notePublished(Objects.requireNonNullElse(what.after(), Version.ZERO), 0);
+            // The change log is read by whole columns, and the listener leaves out the rest.
+            int whole = what.prefix().size() - (what.lastIsStart() ? 1 : 0);
+            ChangeReader reader = reader(List.of(what.table()), what.prefix().subList(0, whole));
             filler = new GapFiller(reader, this, this::cancel);
             subscription = new Subscription(
-                    what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler);
+                            what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler)
+                    .withLastAsStart(what.lastIsStart());
         }
 
         private void cancel() {

@@ -12,13 +12,14 @@ public sealed interface WatchEvent {
     /**
      * Whole transactions, in commit order. The list is empty when only the version has moved.
      *
-     * @param through no change up to this version is still to come, so another watch can resume after it
+     * @param through no change up to this version is still to come, so another watch can resume after it. To store
+     *     it, use {@link Version#toCursor}
      */
     record Changes(List<Change> changes, Version through) implements WatchEvent {}
 
     /**
      * The epoch changed, and the watch goes on from the start of the new one. A memory table is now empty, and its last changes
-     * may have been missed. A disk table keeps its rows, and from feature level 5 a {@link Gap} comes first if any change was missed.
+     * may have been missed. A disk table keeps its rows, and a {@link Gap} comes first if any change was missed.
      */
     record Reset(Version start) implements WatchEvent {}
 
@@ -32,7 +33,7 @@ public sealed interface WatchEvent {
      * One row's change. There is no old row for an insert, and no new one for a delete.
      *
      * @param cause why the row went; null unless it is a delete
-     * @param time of its commit, by the lock manager's clock; null if that wrote no disk table, or came below feature level 5
+     * @param time of its commit, by the lock manager's clock; null if that wrote no disk table
      */
     record Change(
             Version version,

@@ -37,5 +37,8 @@ class EncodingTest {
         StoredRow row = new StoredRow(Keys.encode(key), value);
         assertThat(IntStream.range(0, 7).mapToObj(slot -> row.column(slot, key.size())))
                 .containsExactlyElementsOf(row.columns());
+        assertThat(row.column(7, key.size()))
+                .as("a column that was added since")
+                .isNull();
     }
 }

@@ -72,7 +72,7 @@ class FailoverTest extends ScriptedTest {
         assertThat(result.version()).isEqualTo(new Version(1, 3));
         assertThatThrownBy(() -> result.table(10))
                 .isInstanceOf(IllegalStateException.class)
-                .hasMessageContainingAll("the call succeeded", "made and dropped");
+                .hasMessageContainingAll("the call succeeded", "changed or dropped");
     }
 
     @Test

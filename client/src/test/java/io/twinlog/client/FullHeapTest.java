@@ -19,7 +19,6 @@ import io.twinlog.protocol.Results;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ChangePageCodec;
-import io.twinlog.protocol.wire.Wire;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +82,6 @@ class FullHeapTest extends ScriptedTest {
 
     @Test
     void aWatchThatFailsWhileItFillsAGapReportsTheGapAndGoesOn() {
-        cluster.version = Wire.RELEASE_0_6_VERSION;
         List<WatchEvent> events = new ArrayList<>();
         var unused = cluster.connect().watchAsync("disk", List.of(), null, events::add);
         ScriptedCluster.Received first = cluster.nextCall();
@@ -105,7 +103,11 @@ class FullHeapTest extends ScriptedTest {
         second.link().reply(new Reply.Changes(second.call().sequence(), DISK.id(), List.of(), new Version(2, 7)));
         cluster.pass(10);
 
-        assertThat(events).endsWith(new WatchEvent.Gap(start), new WatchEvent.Changes(List.of(), new Version(2, 7)));
+        assertThat(events)
+                .endsWith(
+                        new WatchEvent.Gap(start),
+                        new WatchEvent.Reset(start),
+                        new WatchEvent.Changes(List.of(), new Version(2, 7)));
     }
 
     @Test
@@ -202,7 +204,6 @@ class FullHeapTest extends ScriptedTest {
         final ScriptedCluster.Received read;
 
         CatchingUp() {
-            cluster.version = Wire.RELEASE_0_6_VERSION;
             var unused = Twinlog.options(ScriptedCluster.A)
                     .connect(cluster, new Holdings(new Catalog(0), quota))
                     .onNode(ScriptedCluster.A)

@@ -19,14 +19,14 @@ class OldNodesTest extends ScriptedTest {
         TwinlogException error = failure(cluster.connect().runAsync(put));
 
         assertThat(error.code()).isEqualTo(ErrorCode.INCOMPATIBLE);
-        assertThat(error).hasMessageContaining("upgrade the cluster to 0.5.0");
+        assertThat(error).hasMessageContaining("upgrade the cluster to 0.7.0");
         assertThat(cluster.millis()).isLessThan(1000);
         assertThat(cluster.calls).isEmpty();
     }
 
     @Test
-    void aCallWaitsForANodeOfRelease05ThatIsStarting() {
-        cluster.version = 2;
+    void aCallWaitsForANodeOfRelease07ThatIsStarting() {
+        cluster.version = 4;
         var outcome = cluster.connect().runAsync(put);
         cluster.pass(2000);
         cluster.version = Wire.LOWEST_VERSION;

@@ -10,6 +10,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.WatchTarget;
 import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +45,9 @@ final class ScriptedCluster implements Driver {
         }
 
         void done(long epoch, long position, byte[] result) {
-            link.reply(new Reply.Done(call.sequence(), epoch, position, result));
+            boolean isWatch = call.command() instanceof Command.Watch;
+            link.reply(
+                    new Reply.Done(call.sequence(), epoch, position, isWatch ? WatchTarget.UNKNOWN.encode() : result));
         }
 
         void done(long position) {

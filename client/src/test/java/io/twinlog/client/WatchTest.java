@@ -19,7 +19,6 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ChangePageCodec;
-import io.twinlog.protocol.wire.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,7 +199,6 @@ class WatchTest extends ScriptedTest {
 
     @Test
     void aPageOfTheChangeLogMayTakeLongerThanTheTimeout() {
-        cluster.version = Wire.RELEASE_0_6_VERSION;
         List<WatchEvent> heard = new ArrayList<>();
         var unused =
                 cluster.connect().withTimeout(Duration.ofSeconds(1)).watchAsync("disk", List.of(), null, heard::add);

@@ -86,8 +86,10 @@ public record ClusterSettings(
     /**
      * @param rack where this node stands; empty if that is not known
      * @param directBytesPerSecond how much of the memory log it may send itself, before the followers pass it on instead
+     * @param compresses whether it compresses the logs for other racks. That saves bytes which clouds charge for. It is off
+     *     because the leader's loop pays for it, so turn it on where that has time to spare. See {@code journal/direct-delivery.md}.
      */
-    public record Links(String rack, long directBytesPerSecond) {
+    public record Links(String rack, long directBytesPerSecond, boolean compresses) {
         /**
          * As {@code directBytesPerSecond}, this makes the node send every entry itself, however narrow its link proves
          * to be.
@@ -95,7 +97,7 @@ public record ClusterSettings(
         public static final long UNLIMITED = Long.MAX_VALUE;
 
         /** Relays add a hop to each commit, so by default a leader sends directly as much as a gigabit link carries. */
-        public static final Links DEFAULT = new Links("", 125_000_000);
+        public static final Links DEFAULT = new Links("", 125_000_000, false);
 
         public Links {
             if (!rack.matches("[A-Za-z0-9._-]{0,64}")) {
@@ -104,30 +106,32 @@ public record ClusterSettings(
         }
 
         public Links inRack(String name) {
-            return new Links(name, directBytesPerSecond);
+            return new Links(name, directBytesPerSecond, compresses);
         }
 
-        /** @param name auto, direct or rotating. Release 0.3 also had paired, which now means rotating. */
+        /** @param name auto, compressed, direct or rotating */
         public Links withDelivery(String name) {
-            return withAllowance(
+            return new Links(
+                    rack,
                     switch (name) {
-                        case "auto" -> DEFAULT.directBytesPerSecond;
+                        case "auto", "compressed" -> DEFAULT.directBytesPerSecond;
                         case "direct" -> UNLIMITED;
-                        case "rotating", "paired" -> 0;
-                        default -> throw new IllegalArgumentException("give auto, direct or rotating");
-                    });
+                        case "rotating" -> 0;
+                        default -> throw new IllegalArgumentException("give auto, compressed, direct or rotating");
+                    },
+                    name.equals("compressed"));
         }
 
         public Links withAllowance(long bytesPerSecond) {
-            return new Links(rack, bytesPerSecond);
+            return new Links(rack, bytesPerSecond, compresses);
         }
     }
 
     public ClusterSettings {
         seats = Seat.checkedList(seats);
         if (highestLevel < FeatureLevel.LOWEST_LIVE || highestLevel > FeatureLevel.HIGHEST) {
-            throw new IllegalArgumentException(
-                    "the feature level must be from " + FeatureLevel.LOWEST_LIVE + " to " + FeatureLevel.HIGHEST);
+            throw new IllegalArgumentException("the feature level must be from " + FeatureLevel.LOWEST_LIVE + " to "
+                    + FeatureLevel.HIGHEST + ", since this release runs at no other");
         }
         if (replica == Seat.names(seats).contains(self.name())) {
             throw new IllegalArgumentException(

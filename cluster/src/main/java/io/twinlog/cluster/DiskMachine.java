@@ -32,6 +32,16 @@ public interface DiskMachine {
      */
     default void beginEra(long index, long number, WriteBatch effects) {}
 
+    /** The cluster of this ID must reset until it has at least this epoch, as for a change of its site's role. */
+    default long lowestEpoch(long clusterId) {
+        return 0;
+    }
+
+    /** See {@link io.twinlog.cluster.messages.Epoch#sharedId}. */
+    default long sharedId(long clusterId) {
+        return 0;
+    }
+
     /** Gives the changes to a state that is not loaded, and is about to start a new cluster as its old one's only survivor. */
     default void survive(List<StoredRow> state, long applied, WriteBatch effects) {}
 

@@ -28,6 +28,12 @@ public interface Logs {
      */
     int featureLevel();
 
+    /** Zero until the cluster is founded. */
+    long clusterId();
+
+    /** While any seat asks for that, the feature level does not rise. */
+    void holdLevel(boolean held);
+
     /** Appends to the disk log and returns the entry's index. Only under {@link #leadership}. Never calls back. */
     long proposeDisk(byte[] command);
 
@@ -68,6 +74,21 @@ public interface Logs {
 
     /** Whether the memory tables are whole and follow a leader (or, on a replica, a source) that is heard from. */
     boolean following();
+
+    /**
+     * Asks for a {@link #readIndex} that covers all that was acknowledged until now, and returns the round that will give it.
+     * Returns zero if only the lock manager can tell: on a read replica, and below feature level 7.
+     */
+    long requestReadIndex();
+
+    /** The latest round that has ended in this epoch, which answers all before it too. */
+    long readRound();
+
+    /** The entry up to which the memory log must be applied for that round's readers. */
+    long readIndex();
+
+    /** The last entry of the memory log that the machine is done with, or that held nothing for it. */
+    long finishedIndex();
 
     /** The address of the node that is, or is about to be, the lock manager; empty if none is known. */
     String leaderAddress();

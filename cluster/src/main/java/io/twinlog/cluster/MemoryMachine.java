@@ -30,13 +30,18 @@ public interface MemoryMachine {
 
     /**
      * Reads the next part of a copy: about 256 KiB of rows. The source keeps nothing between parts, so a joiner may
-     * change source half way. The answer comes at once on a follower, and on a leader once what was read is
+     * change source half way. The answer comes soon on a follower, and on a leader once what was read is
      * committed, or never if it is not.
      *
      * @param cursor empty for the first part, which also holds all state other than rows. Any other may be
      *     followed by two bytes, n and k, to ask only for the nth of k shares of the rows. All nodes divide them alike.
      */
     void readCopy(byte[] cursor, Consumer<CopyPart> done);
+
+    /** For how long no further part should be read, so that calls and the log get their time. */
+    default long copyRestNanos() {
+        return 0;
+    }
 
     /**
      * Takes a part of a copy. The first follows a {@link #clear}. Before each later one, the caller applies exactly the

@@ -7,7 +7,6 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.transactions.admission.ClientConnection;
-import io.twinlog.transactions.admission.SessionBinding;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -86,12 +85,11 @@ final class AdminLimit implements AdminHandler {
     }
 
     /** A connection as the handler gets it, which notes each answer. */
-    private final class Caller implements ClientConnection {
-        private final ClientConnection connection;
+    private final class Caller extends ClientConnection.Forwarding {
         private final Set<Long> unanswered = new HashSet<>();
 
         Caller(ClientConnection connection) {
-            this.connection = connection;
+            super(connection);
         }
 
         void end(long sequence) {
@@ -106,32 +104,7 @@ final class AdminLimit implements AdminHandler {
             } else if (reply instanceof Reply.Failed failed) {
                 end(failed.sequence());
             }
-            connection.send(reply);
-        }
-
-        @Override
-        public void bind(SessionBinding binding, Reply.Attached answer) {
-            connection.bind(binding, answer);
-        }
-
-        @Override
-        public boolean congested() {
-            return connection.congested();
-        }
-
-        @Override
-        public String principal() {
-            return connection.principal();
-        }
-
-        @Override
-        public boolean isAdmin() {
-            return connection.isAdmin();
-        }
-
-        @Override
-        public void close() {
-            connection.close();
+            super.send(reply);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.wire.Wire;
@@ -17,6 +18,7 @@ import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.diskrows.DiskReader;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
+import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,13 +28,16 @@ final class HandshakeHandler implements LoopRequests {
     private final Seat self;
     private final Cluster cluster;
     private final Engine engine;
+    private final DiskState disk;
     private long announcedConfig;
     private int announcedVersion;
+    private boolean announcedPair;
     private AdminHandler admin = (_, _, _) -> {
         throw ErrorCode.BAD_REQUEST.failure("this node takes no operator's requests");
     };
 
-    HandshakeHandler(Seat self, Cluster cluster, Engine engine) {
+    HandshakeHandler(Seat self, Cluster cluster, Engine engine, DiskState disk) {
+        this.disk = disk;
         this.self = self;
         this.cluster = cluster;
         this.engine = engine;
@@ -57,7 +62,10 @@ final class HandshakeHandler implements LoopRequests {
         String problem = "";
         if (version < Math.max(hello.lowestVersion(), Wire.LOWEST_VERSION)) {
             problem = noCommonVersion(hello.lowestVersion(), hello.highestVersion());
-        } else if (hello.clusterId() != 0 && clusterId != 0 && hello.clusterId() != clusterId) {
+        } else if (hello.clusterId() != 0
+                && clusterId != 0
+                && hello.clusterId() != clusterId
+                && hello.clusterId() != cluster.sharedId()) {
             problem = "belongs to cluster %016x, and the client to %016x".formatted(clusterId, hello.clusterId());
         }
         if (problem.isEmpty()) {
@@ -75,7 +83,7 @@ final class HandshakeHandler implements LoopRequests {
                         highestVersion(),
                         clientsLowest,
                         clientsHighest,
-                        clientsHighest < Wire.LOWEST_VERSION ? "; upgrade the client to 0.5.0 or later" : "");
+                        clientsHighest < Wire.LOWEST_VERSION ? "; upgrade the client to 0.7.0 or later" : "");
     }
 
     private void reject(ClientConnection connection, String problem) {
@@ -85,7 +93,7 @@ final class HandshakeHandler implements LoopRequests {
 
     /** A call may be sent again to any later lock manager, so clients may use only what every seat understands. */
     private int highestVersion() {
-        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_6 ? Wire.HIGHEST_VERSION : Wire.LOWEST_VERSION;
+        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_8 ? Wire.RELEASE_0_8_VERSION : Wire.LOWEST_VERSION;
     }
 
     private void welcome(ClientConnection connection, int clientsVersion) {
@@ -93,12 +101,24 @@ final class HandshakeHandler implements LoopRequests {
                 .filter(seat -> seat.name().equals(self.name()))
                 .findFirst()
                 .orElse(self);
+        int version = Math.min(clientsVersion, highestVersion());
+        Reply.Welcome.Site site = (isPaired() || isBlank()) && version >= Wire.RELEASE_0_8_VERSION
+                ? new Reply.Welcome.Site(cluster.clusterId(), cluster.provenEpoch(), !isPaired())
+                : null;
         connection.send(new Reply.Welcome(
-                Math.min(clientsVersion, highestVersion()),
-                cluster.clusterId(),
-                own.name(),
-                cluster.seatAddresses(),
-                clientsVersion >= Wire.RELEASE_0_6_VERSION ? own.address() : ""));
+                version, cluster.sharedId(), own.name(), cluster.seatAddresses(), own.address(), site));
+    }
+
+    private boolean isPaired() {
+        return Generations.of(cluster.provenEpoch()) > 0 || disk.hasOtherSite(cluster.clusterId());
+    }
+
+    /** A node that is behind, or a read replica, cannot tell. The store's own tables begin with an underscore. */
+    private boolean isBlank() {
+        return disk.epoch() != 0
+                && disk.epoch() == cluster.provenEpoch()
+                && disk.schema().tables().stream()
+                        .allMatch(table -> table.name().startsWith("_"));
     }
 
     boolean isAt(String address) {
@@ -110,7 +130,10 @@ final class HandshakeHandler implements LoopRequests {
 
     /** A client that knew only the old seats would be lost once those are gone. It also learns of a finished upgrade. */
     void announceSeats() {
-        if (announcedConfig != cluster.configRevision() || announcedVersion != highestVersion()) {
+        if (announcedConfig != cluster.configRevision()
+                || announcedVersion != highestVersion()
+                || announcedPair != isPaired()) {
+            announcedPair = isPaired();
             announcedConfig = cluster.configRevision();
             announcedVersion = highestVersion();
             for (ClientLink link : List.copyOf(engine.links())) {

@@ -3,7 +3,6 @@ package io.twinlog.node;
 import io.twinlog.cluster.Seat;
 import io.twinlog.cluster.roles.Cluster;
 import io.twinlog.node.replica.Engine;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Ports;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.execute.CredentialHolders;
@@ -56,7 +55,6 @@ public final class HolderRecord {
     public boolean keep() {
         wish = wish.present ? wish : new Wish(true);
         if (!cluster.leaderAddress().isEmpty() && engine.isWhole()) {
-            mayHold |= !areRecordsKept();
             ask(List.of(cluster.leaderAddress()));
         }
         Version applied =
@@ -73,17 +71,13 @@ public final class HolderRecord {
             // A node without a seat is not told who leads.
             ask(cluster.seatAddresses());
         }
-        return wish.grantedAt != null || !areRecordsKept();
-    }
-
-    private boolean areRecordsKept() {
-        return cluster.featureLevel() >= FeatureLevel.RELEASE_0_6;
+        return wish.grantedAt != null || cluster.clusterId() == 0;
     }
 
     private void ask(List<String> addresses) {
         Wish asked = wish;
         long now = ports.clock().nowNanos();
-        if (!areRecordsKept() || cluster.clusterId() == 0 || now < asked.askAtNanos) {
+        if (cluster.clusterId() == 0 || now < asked.askAtNanos) {
             return;
         }
         asked.askAtNanos = now + ports.random().nextLong(asked.pauseNanos / 2, asked.pauseNanos);

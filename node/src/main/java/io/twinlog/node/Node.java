@@ -3,11 +3,15 @@ package io.twinlog.node;
 import io.twinlog.cluster.MemoryMachine;
 import io.twinlog.cluster.Succession;
 import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.node.activity.Activity;
+import io.twinlog.node.activity.AuditCourier;
 import io.twinlog.node.integrity.DiskChecksum;
 import io.twinlog.node.integrity.Integrity;
 import io.twinlog.node.replica.Engine;
 import io.twinlog.node.sessions.Worker;
+import io.twinlog.node.watches.AuditReads;
 import io.twinlog.ports.Clock;
+import io.twinlog.ports.Pace;
 import io.twinlog.ports.PeerNetwork;
 import io.twinlog.ports.Ports;
 import io.twinlog.ports.Store;
@@ -29,6 +33,7 @@ public final class Node implements AutoCloseable {
     private static final long HEIR_REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Clock clock;
+    private final Pace copyPace;
     private final Cluster cluster;
     private final Engine engine;
     private final Integrity integrity;
@@ -36,21 +41,30 @@ public final class Node implements AutoCloseable {
     private final HandshakeHandler loopRequests;
     private final HolderRecord holderRecord;
     private final List<Worker> workers;
+    private final AuditCourier auditCourier;
+    private final Store tableStore;
     private boolean heir;
     private long reviewHeirAtNanos = Long.MIN_VALUE;
 
     public Node(NodeSettings settings, Ports ports, Threads threads) {
 
         clock = ports.clock();
+        tableStore = ports.tableStore();
+        copyPace = threads.newCopyPace();
         DiskChecksum diskChecksum = new DiskChecksum(disk);
         cluster = new Cluster(settings.cluster(), ports, diskChecksum, new ToEngine());
         engine = new Engine(settings.engine(), ports, threads, cluster, disk, this::onMark);
-        integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, engine);
+        integrity = new Integrity(cluster, ports, !settings.cluster().replica(), diskChecksum, disk, engine);
         holderRecord = new HolderRecord(settings.cluster().self(), ports, cluster, engine);
-        loopRequests = new HandshakeHandler(settings.cluster().self(), cluster, engine);
+        loopRequests = new HandshakeHandler(settings.cluster().self(), cluster, engine, disk);
         workers = Stream.generate(() -> engine.addWorker(loopRequests))
                 .limit(threads.workers())
                 .toList();
+        auditCourier = new AuditCourier(
+                cluster,
+                activity().audit,
+                (notes, done) -> engine.inspect().commitNotes(notes, done),
+                clock.wallMillis());
     }
 
     private void onMark(byte[] mark) {
@@ -85,6 +99,18 @@ public final class Node implements AutoCloseable {
 
     public DiskState disk() {
         return disk;
+    }
+
+    public Activity activity() {
+        return workers.getFirst().place().activity;
+    }
+
+    public AuditReads auditReads(AuditReads.Query query) {
+        return new AuditReads(tableStore, disk, query);
+    }
+
+    public AuditCourier auditCourier() {
+        return auditCourier;
     }
 
     public Integrity integrity() {
@@ -123,6 +149,7 @@ public final class Node implements AutoCloseable {
         wait = Math.min(wait, engine.poll());
         wait = Math.min(wait, cluster.poll());
         wait = Math.min(wait, integrity.poll());
+        wait = Math.min(wait, auditCourier.poll(clock.nowNanos()));
         loopRequests.announceSeats();
         return Math.max(0, Math.min(wait, engine.endPass()));
     }
@@ -158,7 +185,16 @@ public final class Node implements AutoCloseable {
 
         @Override
         public void readCopy(byte[] cursor, Consumer<CopyPart> done) {
-            engine.readCopy(cursor, done);
+            long began = clock.nowNanos();
+            engine.readCopy(cursor, part -> {
+                copyPace.charge(clock.nowNanos() - began);
+                done.accept(part);
+            });
+        }
+
+        @Override
+        public long copyRestNanos() {
+            return copyPace.restNanos();
         }
 
         @Override
@@ -171,7 +207,7 @@ public final class Node implements AutoCloseable {
 
         @Override
         public void onMessage(String fromAddress, byte[] message) {
-            if (!integrity.onMessage(fromAddress, message)) {
+            if (!integrity.onMessage(fromAddress, message) && !auditCourier.onMessage(fromAddress, message)) {
                 engine.onMessage(fromAddress, message);
             }
         }

@@ -25,6 +25,10 @@ public final class Caps {
         return tableBytes;
     }
 
+    public boolean limitsRate() {
+        return nanosPerCall != 0;
+    }
+
     /** Books a call, and returns when it may run. If that is not before its deadline, nothing is booked. */
     public long book(long nowNanos, long deadlineNanos) {
         return nanosPerCall == 0

@@ -20,13 +20,16 @@ public final class FeatureLevel {
     /** All that release 0.7 adds. */
     public static final int RELEASE_0_7 = 6;
 
+    /** All that release 0.8 adds. */
+    public static final int RELEASE_0_8 = 7;
+
     /** That of the oldest data, and of a process that has yet to learn its cluster's. */
     public static final int LOWEST = RELEASE_0_3;
 
     /** No cluster runs below this. Older data is raised to it before the first election. */
-    public static final int LOWEST_LIVE = RELEASE_0_5;
+    public static final int LOWEST_LIVE = RELEASE_0_7;
 
-    public static final int HIGHEST = RELEASE_0_7;
+    public static final int HIGHEST = RELEASE_0_8;
 
     private FeatureLevel() {}
 }

@@ -4,6 +4,11 @@ import io.twinlog.protocol.MalformedException;
 
 /** What carries a session's bytes: a socket, or a queue within the process. Only the session's worker calls it. */
 public interface Outlet {
+    /** Where the caller is, as an operator is shown it. */
+    default String address() {
+        return "";
+    }
+
     /** Copies the bytes. They leave with the next {@link #flush}. */
     void write(byte[] bytes, int offset, int length);
 

@@ -39,6 +39,15 @@ public interface PeerNetwork {
     /** Sends what is queued now, for a node that is about to be busy for a while. */
     default void flush() {}
 
+    /**
+     * For this long, sends the message to each address whenever the loop has not flushed for the pause. So it stops only when the
+     * whole process does. It replaces the last such order, and opens no connection.
+     */
+    default void sendWhileBusy(List<String> addresses, byte[] message, long pauseNanos, long forNanos) {}
+
+    /** Tells how long the latest round trips to an address took, so that a connection is not given up for being that slow. */
+    default void expectDelay(String address, long nanos) {}
+
     /** Closes the connections that carry messages to an address. */
     void forget(String address);
 

@@ -1,5 +1,6 @@
 package io.twinlog.ports;
 
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,19 @@ public interface Store {
 
     /** Lets the log's store keep later writes in files of feature level 5, until it is reopened or set aside. */
     default void useRedoLog() {}
+
+    /** Lets the tables' store keep its outbox and change log in files of feature level 7, from now on. */
+    default void keepPassingRowsApart() {}
+
+    /** Makes all earlier writes durable. Unlike a synced write, it need not hold up later ones, which may finish first. */
+    default void flush(Runnable done) {
+        write(new WriteBatch(), true, done);
+    }
+
+    /** Offers the store more memory for its writes, in place of the last offer. Returns how much it has taken, or has yet to give back. */
+    default long lend(long bytes) {
+        return 0;
+    }
 
     /** Takes all that was deleted out of the files of the log's store. Gives false if that cannot be done now. */
     default void scrub(Consumer<Boolean> done) {
@@ -55,6 +69,17 @@ public interface Store {
     /** Like {@link #scan}, but it gives nothing if it would take long, as it does where many rows were deleted. */
     default void scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
         scan(from, to, maxRows, maxBytes, page -> done.accept(Optional.of(page)));
+    }
+
+    /** Like {@link #scan}, but it may leave out the rows that the sieve skips. */
+    default void sift(byte[] from, byte[] to, Sieve sieve, int maxRows, int maxBytes, Consumer<Page> done) {
+        scan(from, to, maxRows, maxBytes, done);
+    }
+
+    /** The same for {@link #scanBriefly}. */
+    default void siftBriefly(
+            byte[] from, byte[] to, Sieve sieve, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
+        sift(from, to, sieve, maxRows, maxBytes, page -> done.accept(Optional.of(page)));
     }
 
     /** For how long the disk has been at work on a read that it has yet to answer. */
@@ -122,6 +147,11 @@ public interface Store {
     interface Snapshot {
         /** Like {@link Store#scan}. */
         void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> done);
+
+        /** Like {@link Store#scanSpare}, but damage gives no page. */
+        default void scanSpare(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Optional<Page>> done) {
+            scan(from, to, maxRows, maxBytes, page -> done.accept(Optional.of(page)));
+        }
 
         /** Like {@link Store#getLeading}. */
         void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> done);

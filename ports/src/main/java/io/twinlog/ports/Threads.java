@@ -30,6 +30,11 @@ public interface Threads {
         onWorker(helper, () -> job.run(Integer.MAX_VALUE));
     }
 
+    /** For the copies that this node gives. */
+    default Pace newCopyPace() {
+        return Pace.UNLIMITED;
+    }
+
     /** Has the loop polled soon. */
     default void wakeLoop() {
         onLoop(() -> {});

@@ -89,8 +89,13 @@ public sealed interface Command {
      *
      * @param prefix leading key columns, or none; or that of {@link ReplacedRows}
      * @param after null for changes after every transaction acknowledged before this call
+     * @param lastIsStart from version 6: the prefix's last value is only the beginning of its column
      */
-    record Watch(String table, List<Value> prefix, @Nullable Version after) implements Local {}
+    record Watch(String table, List<Value> prefix, @Nullable Version after, boolean lastIsStart) implements Local {
+        public Watch(String table, List<Value> prefix, @Nullable Version after) {
+            this(table, prefix, after, false);
+        }
+    }
 
     /**
      * From version 4. The result is a {@link Schema} of the tables of these ids and names alone, with the names that their columns had at a recent
@@ -105,13 +110,37 @@ public sealed interface Command {
      *
      * @param prefix leading key columns, if there is one table
      * @param seen what the watcher knows of the epoch of {@code after}. That of another epoch is ignored
+     * @param creditBytes from version 6: the size of page that a distant watcher wants, or zero for the usual one
      */
-    record ReadChanges(List<String> tables, List<Value> prefix, Version after, Version until, HistoryPosition seen)
+    record ReadChanges(
+            List<String> tables,
+            List<Value> prefix,
+            Version after,
+            Version until,
+            HistoryPosition seen,
+            int creditBytes)
             implements Local {
+        public static final int USUAL_BYTES = 128 << 10;
+
+        /** About as much as TCP lets a connection have on its way, so a stream of small pages would be no faster. */
+        public static final int MOST_CREDIT_BYTES = 4 << 20;
+
+        public ReadChanges(
+                List<String> tables, List<Value> prefix, Version after, Version until, HistoryPosition seen) {
+            this(tables, prefix, after, until, seen, 0);
+        }
+
+        public ReadChanges withCredit(int bytes) {
+            return new ReadChanges(tables, prefix, after, until, seen, bytes > USUAL_BYTES ? bytes : 0);
+        }
+
         public boolean isForBackup() {
             return tables.isEmpty();
         }
     }
+
+    /** From version 6. A request about the cluster's place in a pair of sites, in a format that only nodes and their tools know. */
+    record Site(byte[] request, boolean writes) implements Command {}
 
     /** An operator's request to this node, such as {@code status}. The argument and the result are JSON. */
     record Admin(String action, String argument) implements Local {}

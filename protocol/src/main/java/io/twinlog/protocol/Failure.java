@@ -26,8 +26,12 @@ public final class Failure extends RuntimeException {
     /** Fails with {@link ErrorCode#TOO_LARGE} if the amount is past the limit. */
     public static void checkLimit(long amount, long limit, String what) {
         if (amount > limit) {
-            throw ErrorCode.TOO_LARGE.failure(amount + " " + what + "; the limit is " + limit);
+            throw pastLimit(amount, limit, what);
         }
+    }
+
+    private static Failure pastLimit(long amount, long limit, String what) {
+        return ErrorCode.TOO_LARGE.failure(amount + " " + what + "; the limit is " + limit);
     }
 
     /** A caller's text, short and on one line, for a message. */

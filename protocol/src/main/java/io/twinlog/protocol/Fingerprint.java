@@ -15,16 +15,17 @@ public final class Fingerprint {
 
     private @Nullable MessageDigest hasher;
 
-    /** Results hold no names of columns, so they mean the same only under the same schema. This comes before the hash. */
-    public static ByteSink addSchemaRevision(ByteSink results, Schema schema) {
-        return results.size() == 0 ? results : results.writeVarLong(schema.revision());
-    }
-
-    /** The same with the schema's history too, if that is known. Another history may have used the same revision. */
+    /**
+     * Results hold no names of columns, so they mean the same only under the same schema, which its revision and its history name.
+     * This comes before the hash.
+     */
     public static ByteSink addSchema(ByteSink results, Schema schema) {
+        if (results.size() == 0) {
+            return results;
+        }
         long history = schema.history().random();
-        addSchemaRevision(results, schema);
-        return results.size() == 0 || history == 0 ? results : results.writeLong(history);
+        results.writeVarLong(schema.revision());
+        return history == 0 ? results : results.writeLong(history);
     }
 
     /** Appends the fingerprint of the first {@code length} bytes, as a value. */

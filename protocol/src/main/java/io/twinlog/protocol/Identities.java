@@ -16,7 +16,7 @@ import java.util.zip.CRC32;
  *
  * @param lastChange the version of the schema's last change. It is zero until one is made at level 5, and from then on every
  *     table has an identity
- * @param tables by the tables' ids
+ * @param tables by the tables' ids. From feature level 7, id zero has the version of the move to that level as its revision
  * @param tombstones of the tables that were dropped last, the oldest first. Only nodes have them
  */
 public record Identities(
@@ -27,6 +27,11 @@ public record Identities(
 
     /** Begins the encoding, which stands before a schema's next id. That id is never zero. */
     private static final int MARKER = 0;
+
+    /** No table has this id. */
+    private static final int MIGRATION = 0;
+
+    private static final Version FIRST_VERSION = new Version(1, 0);
 
     public record Tombstone(int nameChecksum, Version droppedAt) {}
 
@@ -54,6 +59,38 @@ public record Identities(
         return tables.keySet().stream().anyMatch(id -> isUnchangedSince(id, version));
     }
 
+    /** Whether the schema has been changed at feature level 7, which stores the version of its first change. */
+    public boolean isMigrated() {
+        return tables.containsKey(MIGRATION);
+    }
+
+    /** Whether this version may be of a feature level below 7, whose records of drops and of columns may have holes. */
+    public boolean precedesMigration(Version version) {
+        return !isUnchangedSince(MIGRATION, version);
+    }
+
+    /** Whether no table was ever made below feature level 7. */
+    public boolean hasNoOlderPast() {
+        return !precedesMigration(FIRST_VERSION);
+    }
+
+    /** What an edit of this schema carries at feature level 7, in place of these identities. The first gives each older table a history. */
+    public Identities migrating(Schema schema) {
+        Map<Integer, TableIdentity> marked = new TreeMap<>(tables);
+        if (!schema.identities().isMigrated()) {
+            Version since = schema.nextId() == Schema.FIRST_TABLE_ID ? FIRST_VERSION : Version.ZERO;
+            marked.put(MIGRATION, TableIdentity.UNKNOWN.revisedAt(since));
+            for (Table table : schema.tables()) {
+                TableIdentity old = schema.identities().of(table.id());
+                if (old.madeIn() == 0) {
+                    marked.putIfAbsent(
+                            table.id(), new TableIdentity(history.random(), old.nameFreedAt(), old.revision()));
+                }
+            }
+        }
+        return new Identities(history, lastChange, marked, tombstones);
+    }
+
     /**
      * What an edit carries that creates these tables, which may be none.
      *
@@ -63,6 +100,13 @@ public record Identities(
         Map<Integer, TableIdentity> made = new TreeMap<>();
         created.forEach(table -> made.put(
                 table.id(), new TableIdentity(history.random(), lastDropOf(table.name(), olderDrops), Version.ZERO)));
+        return new Identities(history, lastChange, made, List.of());
+    }
+
+    /** What an edit carries that repeats one of another site. Its tables keep their identities, so clients know them after a switch. */
+    public Identities ofEditRepeating(SchemaEdit theirs) {
+        Map<Integer, TableIdentity> made = new TreeMap<>(theirs.identities().tables);
+        made.remove(MIGRATION);
         return new Identities(history, lastChange, made, List.of());
     }
 
@@ -78,10 +122,13 @@ public record Identities(
                         : olderDrops.apply(checksum).orElse(tombstones.get(0).droppedAt));
     }
 
-    /** Whether the table's {@link TableIdentity#nameFreedAt} may stand only for tombstones that had been forgotten. */
-    public boolean isDropInDoubt(int tableId) {
-        return tombstones.size() >= MOST_TOMBSTONES
-                && of(tableId).nameFreedAt().compareTo(tombstones.get(0).droppedAt) <= 0;
+    /** Whether the table's name counts as dropped after this version only because feature level 5 may have lost its tombstone. */
+    public boolean isDropInDoubt(int tableId, Version after) {
+        Version freedAt = of(tableId).nameFreedAt();
+        return freedAt.compareTo(after) > 0
+                && precedesMigration(freedAt)
+                && tombstones.size() >= MOST_TOMBSTONES
+                && freedAt.compareTo(tombstones.get(0).droppedAt) <= 0;
     }
 
     private static int checksumOf(String name) {
@@ -104,6 +151,8 @@ public record Identities(
                 tables.put(table.id(), known.of(table.id()).revisedAt(version));
             }
         }
+        tables.computeIfPresent(
+                MIGRATION, (id, mark) -> mark.revision().equals(Version.ZERO) ? mark.revisedAt(version) : mark);
         for (Table table : superseded) {
             if (tables.computeIfPresent(table.id(), (id, identity) -> identity.revisedAt(version)) == null) {
                 tombstones.add(new Tombstone(checksumOf(table.name()), version));
@@ -132,7 +181,7 @@ public record Identities(
         return new Identities(news.history, news.lastChange, all, tombstones);
     }
 
-    /** {@link #NONE} takes no bytes, so that a schema without identities has the form that release 0.5 reads. */
+    /** {@link #NONE} takes no bytes, since a schema of release 0.5 or earlier is stored without any. */
     ByteSink write(ByteSink out) {
         if (!equals(NONE)) {
             history.write(out.writeByte(MARKER));

@@ -212,7 +212,12 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             List<StoredRow> rows =
                     page.rows().stream().map(row -> withoutDropped(row, table)).toList();
             return new StepResult.Rows(
-                    page.step(), page.tableId(), rows, page.more(), withoutDropped(page.last(), table, indexedThen));
+                    page.step(),
+                    page.tableId(),
+                    rows,
+                    page.more(),
+                    withoutDropped(page.last(), table, indexedThen),
+                    page.chosen());
         } else if (step instanceof StepResult.Tally tally) {
             return new StepResult.Tally(
                     tally.step(), tally.tableId(), tally.count(), withoutDropped(tally.last(), table, indexedThen));

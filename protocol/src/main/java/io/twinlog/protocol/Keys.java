@@ -1,5 +1,8 @@
 package io.twinlog.protocol;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +16,10 @@ import java.util.List;
 public final class Keys {
     private static final byte ESCAPED_ZERO = (byte) 0xFF;
     private static final byte END = 1;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
     private Keys() {}
 
@@ -41,6 +48,16 @@ public final class Keys {
         }
         Failure.checkLimit(key.size(), Limits.KEY_BYTES, "bytes in a key");
         return key.toByteArray();
+    }
+
+    /** The bytes that begin every key with these leading columns, of which the last is only begun. Throws as {@link #encodePrefix} does. */
+    public static byte[] encodeStart(Table table, List<Value> leading) {
+        byte[] whole = encodePrefix(table, leading);
+        Value last = leading.isEmpty() ? Value.NULL : leading.get(leading.size() - 1);
+        if (!(last instanceof Value.Text || last instanceof Value.Bytes)) {
+            throw ErrorCode.WRONG_TYPE.failure("startsWith takes a column that holds strings or bytes");
+        }
+        return Arrays.copyOf(whole, whole.length - 2);
     }
 
     public static List<Value> decode(byte[] key) {
@@ -78,6 +95,40 @@ public final class Keys {
                 key.writeRaw(value, at, end - at).writeByte(0).writeByte(END);
             }
         }
+    }
+
+    /**
+     * Does what {@link #append} does for the usual text or bytes, which have 8 to 127 bytes and no zero, in one pass. Returns false, having
+     * added nothing, for any others.
+     */
+    public static boolean appendIfUsual(byte[] value, int offset, ByteSink key) {
+        int length = value[offset + 1];
+        if (length < Long.BYTES) {
+            return false;
+        }
+        int start = key.reserve(length + 3);
+        byte[] to = key.array();
+        int last = length - Long.BYTES;
+        long zeros =
+                copyWord(value, offset + 2 + last, to, start + 1 + last) | copyWord(value, offset + 2, to, start + 1);
+        for (int at = Long.BYTES; at < last; at += Long.BYTES) {
+            zeros |= copyWord(value, offset + 2 + at, to, start + 1 + at);
+        }
+        if ((zeros & HIGH_BITS) != 0) {
+            key.truncate(start);
+            return false;
+        }
+        to[start] = value[offset];
+        to[start + length + 1] = 0;
+        to[start + length + 2] = END;
+        return true;
+    }
+
+    /** Some byte of the result has its high bit set if the word has a zero. */
+    private static long copyWord(byte[] from, int fromAt, byte[] to, int toAt) {
+        long word = (long) WORDS.get(from, fromAt);
+        WORDS.set(to, toAt, word);
+        return (word - LOW_BITS) & ~word;
     }
 
     /** Appends the key column at {@code offset} as a value, and returns where the next column starts. */
@@ -154,8 +205,8 @@ public final class Keys {
     private static int nextZero(byte[] array, int from, int end) {
         int at = from;
         for (; at <= end - Long.BYTES; at += Long.BYTES) {
-            long word = Long.reverseBytes((long) ByteSink.LONG.get(array, at));
-            long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+            long word = (long) WORDS.get(array, at);
+            long zeros = (word - LOW_BITS) & ~word & HIGH_BITS;
             if (zeros != 0) {
                 return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
             }

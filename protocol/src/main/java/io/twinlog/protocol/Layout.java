@@ -37,10 +37,7 @@ record Layout(TableDefinition stored, List<Value> defaults, long clockLeadMillis
         return new TableDefinition(table.name(), table.storage(), columns, key, table.ordered());
     }
 
-    /**
-     * It travels in the form of a failed index, which a client of 0.3.0 passes over. That client thus sees the table as it was
-     * created, and every row still has those columns.
-     */
+    /** It is stored and sent in the form of a failed index, beside the table as it was created. */
     Index toCarrier() {
         ByteSink out = new ByteSink();
         stored.write(out);

@@ -6,8 +6,7 @@ import java.util.Optional;
 /**
  * Selects the writes to a memory table that replace a row which had some text in one column.
  *
- * <p>It travels as the prefix of a {@link Command.Watch}, which begins with a null as no key does. So a node of release 0.5, or any
- * below feature level 5, refuses just that watch.
+ * <p>It travels as the prefix of a {@link Command.Watch}, which begins with a null as no key does.
  *
  * @param deleted whether it selects the deletes of such rows instead, which needs feature level 6
  */

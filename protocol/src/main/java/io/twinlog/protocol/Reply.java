@@ -9,10 +9,23 @@ public sealed interface Reply {
      * Answers {@link Request.Hello}. The cluster id is zero until the cluster is founded. It comes again, unasked, when the
      * seats may have changed.
      *
-     * @param address the node's own, as the cluster knows it. Empty if the node or the client is of 0.5.0
+     * @param address the node's own, as the cluster knows it. It may be empty
+     * @param site from version 6, if the cluster is blank, or one of a pair of sites. Those share the cluster id
      */
-    record Welcome(int version, long clusterId, String node, List<String> seatAddresses, String address)
-            implements Reply {
+    record Welcome(
+            int version,
+            long clusterId,
+            String node,
+            List<String> seatAddresses,
+            String address,
+            @Nullable Site site) implements Reply {
+        /** @param isBlank it has no other site and no tables yet, so it may be one that waits to become a standby */
+        public record Site(long id, long epoch, boolean isBlank) {}
+
+        public Welcome(int version, long clusterId, String node, List<String> seatAddresses, String address) {
+            this(version, clusterId, node, seatAddresses, address, null);
+        }
+
         public Welcome(int version, long clusterId, String node, List<String> seatAddresses) {
             this(version, clusterId, node, seatAddresses, "");
         }
@@ -42,8 +55,15 @@ public sealed interface Reply {
     /** The node had no room for this prepared program. Calls that name it are refused, and should send it whole. */
     record Unprepared(int id) implements Reply {}
 
-    /** The position is the transaction's own if it wrote; otherwise that of the last write before it. */
-    record Done(long sequence, long epoch, long position, byte[] result) implements Reply {}
+    /**
+     * @param position the transaction's own if it wrote; otherwise that of the last write before it
+     * @param counterpart as in {@link Version}. It is sent from version 6
+     */
+    record Done(long sequence, long epoch, long position, long counterpart, byte[] result) implements Reply {
+        public Done(long sequence, long epoch, long position, byte[] result) {
+            this(sequence, epoch, position, 0, result);
+        }
+    }
 
     /**
      * From version 5. It comes just before a {@link Done} that is given again from its record, and has those of its tables that
@@ -82,6 +102,17 @@ public sealed interface Reply {
      * counts, and may be lower than the one before.
      */
     record Credit(long calls) implements Reply {}
+
+    /**
+     * From version 6. A client sends a call that may write a disk table only while those that are unanswered, and come after the call
+     * with this number, take less than so many bytes.
+     */
+    record DiskCredit(long through, long bytes) implements Reply {
+        public static final DiskCredit UNLIMITED = new DiskCredit(0, Long.MAX_VALUE);
+
+        /** Each call counts for this much more than its size. */
+        public static final int BYTES_BESIDE_A_CALL = 512;
+    }
 
     /**
      * Whole transactions, in commit order.
@@ -139,11 +170,6 @@ public sealed interface Reply {
             long diskIndex) {
         public Change(long position, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
             this(position, key, oldValue, newValue, null, 0, 0);
-        }
-
-        /** As a client of version 4 can read it. */
-        public Change withoutTime() {
-            return timeMillis == 0 ? this : new Change(position, key, oldValue, newValue, cause, 0, 0);
         }
     }
 

@@ -71,7 +71,7 @@ public sealed interface Request {
     record SentAt(long nodeMicros) implements Request {}
 
     /**
-     * Only nodes send it, from feature level 6. A {@link Command.Run} that follows is undone if its results are larger, and gets
+     * Only nodes send it. A {@link Command.Run} that follows is undone if its results are larger, and gets
      * {@link Reply.Outgrown}. Zero ends that.
      */
     record ResultLimit(int bytes) implements Request {}

@@ -1,6 +1,7 @@
 package io.twinlog.protocol;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public final class Results {
     private static final int ROWS = 2;
     private static final int COUNT = 3;
     private static final int TALLY = 4;
+    private static final int CHOSEN_COLUMNS = 5;
 
     /** After a page's rows, in place of the flag that there are more. */
     private static final int MORE_AFTER_POSITION = 2;
@@ -27,18 +29,23 @@ public final class Results {
     }
 
     public static void writeRows(ByteSink out, int step, int tableId, List<StoredRow> rows, boolean more) {
-        int rowsAt = beginRows(out, step, tableId);
+        writeRows(out, step, tableId, rows, more, null);
+    }
+
+    private static void writeRows(
+            ByteSink out, int step, int tableId, List<StoredRow> rows, boolean more, @Nullable BitSet chosen) {
+        int rowsAt = beginRows(out, step, tableId, chosen);
         rows.forEach(row -> out.writeBytes(row.key()).writeBytes(row.value()));
         endRows(out, rowsAt, rows.size(), more);
     }
 
     /** Returns where the rows start. Each key and value must follow with its length, and then {@link #endRows}. */
-    public static int beginRows(ByteSink out, int step, int tableId) {
-        return out.writeVarLong(step)
-                .writeByte(ROWS)
-                .writeVarLong(tableId)
-                .writeByte(0)
-                .size();
+    public static int beginRows(ByteSink out, int step, int tableId, @Nullable BitSet chosen) {
+        out.writeVarLong(step).writeByte(chosen == null ? ROWS : CHOSEN_COLUMNS);
+        if (chosen != null) {
+            out.writeBytes(chosen.toByteArray());
+        }
+        return out.writeVarLong(tableId).writeByte(0).size();
     }
 
     /** Puts the count before the rows, which must make way if it needs more than one byte. */
@@ -82,7 +89,7 @@ public final class Results {
         } else if (result instanceof StepResult.OneRow none) {
             writeNoRow(out, none.step(), none.tableId());
         } else if (result instanceof StepResult.Rows page) {
-            writeRows(out, page.step(), page.tableId(), page.rows(), page.more());
+            writeRows(out, page.step(), page.tableId(), page.rows(), page.more(), page.chosen());
             addPosition(out, page.last());
         } else if (result instanceof StepResult.Tally tally) {
             writeTally(out, tally.step(), tally.tableId(), tally.count(), tally.last());
@@ -100,7 +107,8 @@ public final class Results {
                     switch (kind) {
                         case NO_ROW -> new StepResult.OneRow(step, in.readVarInt(), null);
                         case ROW -> new StepResult.OneRow(step, in.readVarInt(), readRow(in));
-                        case ROWS -> readRows(step, in);
+                        case ROWS -> readRows(step, null, in);
+                        case CHOSEN_COLUMNS -> readRows(step, BitSet.valueOf(in.readBytes()), in);
                         case COUNT -> new StepResult.Count(step, in.readVarLong());
                         case TALLY ->
                             new StepResult.Tally(
@@ -111,11 +119,12 @@ public final class Results {
         return steps;
     }
 
-    private static StepResult readRows(int step, ByteSource in) {
+    private static StepResult readRows(int step, @Nullable BitSet chosen, ByteSource in) {
         int tableId = in.readVarInt();
         List<StoredRow> rows = in.readList(Results::readRow);
         int more = in.readByte();
-        return new StepResult.Rows(step, tableId, rows, more != 0, more == MORE_AFTER_POSITION ? in.readBytes() : null);
+        return new StepResult.Rows(
+                step, tableId, rows, more != 0, more == MORE_AFTER_POSITION ? in.readBytes() : null, chosen);
     }
 
     private static StoredRow readRow(ByteSource in) {

@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,22 @@ public sealed interface StepResult {
     /** The row before the step, or null. */
     record OneRow(int step, int tableId, @Nullable StoredRow row) implements StepResult {}
 
-    /** @param last as in a {@link Tally}, of the last row that a filter has tested. Null if there is no filter, or no more */
-    record Rows(int step, int tableId, List<StoredRow> rows, boolean more, byte @Nullable [] last)
-            implements StepResult {
+    /**
+     * @param last as in a {@link Tally}, of the last row that was dealt with. Null if there are no more, or if the scan has neither
+     *     a filter nor chosen columns
+     * @param chosen the slots of the columns that were asked for, or null for all. The others are blank, except in the key
+     */
+    record Rows(
+            int step,
+            int tableId,
+            List<StoredRow> rows,
+            boolean more,
+            byte @Nullable [] last,
+            @Nullable BitSet chosen) implements StepResult {
+        public Rows(int step, int tableId, List<StoredRow> rows, boolean more, byte @Nullable [] last) {
+            this(step, tableId, rows, more, last, null);
+        }
+
         public Rows(int step, int tableId, List<StoredRow> rows, boolean more) {
             this(step, tableId, rows, more, null);
         }

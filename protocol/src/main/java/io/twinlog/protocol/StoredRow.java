@@ -1,6 +1,7 @@
 package io.twinlog.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A row as it is stored and sent; {@link Table} describes the two parts. */
 public record StoredRow(byte[] key, byte[] value) {
@@ -30,15 +31,15 @@ public record StoredRow(byte[] key, byte[] value) {
         return at < offset + length ? at : -1;
     }
 
-    /** One column, without decoding the others. */
-    public Value column(int slot, int keyColumns) {
+    /** One column, without decoding the others. Null if the row ends before it. */
+    public @Nullable Value column(int slot, int keyColumns) {
         if (slot < keyColumns) {
             ByteSink column = new ByteSink();
             Keys.appendAsValue(key, Keys.columnStart(key, slot), column);
             return Values.read(new ByteSource(column.array(), 0, column.size()));
         }
-        int start = columnStart(value, 0, slot - keyColumns);
-        return Values.read(new ByteSource(value, start, value.length - start));
+        int start = columnStartIfAny(value, 0, value.length, slot - keyColumns);
+        return start < 0 ? null : Values.read(new ByteSource(value, start, value.length - start));
     }
 
     /** Every column that it has, by slot. {@link Table#valueAt} also knows those that were added since. */

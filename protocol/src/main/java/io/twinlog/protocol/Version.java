@@ -1,10 +1,17 @@
 package io.twinlog.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A place in the one serial order of all transactions, written {@code 3.48211}. Versions only grow. */
-public record Version(long epoch, long position) implements Comparable<Version> {
+/**
+ * A place in the one serial order of all transactions, written {@code 3.48211}. Versions only grow. See journal/versions.md.
+ *
+ * @param counterpart the same place in the other log, or zero if that is not known. It takes no part in comparisons, and only
+ *     {@link #toCursor} writes it. Read it through {@link #diskIndex} and {@link #fencingToken}
+ */
+public record Version(long epoch, long position, long counterpart) implements Comparable<Version> {
     public static final Version ZERO = new Version(0, 0);
 
     /**
@@ -16,6 +23,11 @@ public record Version(long epoch, long position) implements Comparable<Version> 
     public static final int BYTES = 2 * Long.BYTES;
 
     private static final Pattern TEXT = Pattern.compile("[0-9]{1,18}\\.([0-9]{1,18}|[1-8][0-9]{18})");
+    private static final Pattern CURSOR = Pattern.compile("(" + TEXT + ")\\.(?<counterpart>[0-9]{1,18})");
+
+    public Version(long epoch, long position) {
+        this(epoch, position, 0);
+    }
 
     /** Throws a {@link Failure} if the text is not a version. */
     public static Version parse(String text) {
@@ -24,6 +36,61 @@ public record Version(long epoch, long position) implements Comparable<Version> 
         }
         int dot = text.indexOf('.');
         return new Version(Long.parseLong(text.substring(0, dot)), Long.parseLong(text.substring(dot + 1)));
+    }
+
+    /** Reads what {@link #toCursor} writes, which may be a plain version. Throws a {@link Failure} for any other text. */
+    public static Version parseCursor(String text) {
+        Matcher cursor = CURSOR.matcher(text);
+        return cursor.matches()
+                ? parse(cursor.group(1)).withCounterpart(Long.parseLong(cursor.group("counterpart")))
+                : parse(text);
+    }
+
+    /** The text from which a watch resumes exactly, even if a reset came just after this version. */
+    public String toCursor() {
+        return counterpart == 0 ? toString() : this + "." + counterpart;
+    }
+
+    public Version withCounterpart(long known) {
+        return new Version(epoch, position, known);
+    }
+
+    /** Whether a reset has erased this commit's position, so that it is only known to be no later than this. */
+    public boolean isBound() {
+        return position >= END_OF_EPOCH;
+    }
+
+    /** The disk commits up to this index came by this version, and no reset can move any other that did. Zero if it is not known. */
+    public long diskIndex() {
+        return isBound() ? position - END_OF_EPOCH : counterpart;
+    }
+
+    /**
+     * For the version of a write: one that is above every earlier write of the rows that it used, and below every later write.
+     * That is this version, unless it {@linkplain #isBound is a bound}.
+     *
+     * @throws IllegalStateException for a bound that did not come with its commit's own answer
+     */
+    public Version fencingToken() {
+        if (!hasFencingToken()) {
+            throw new IllegalStateException(
+                    "a reset has erased the position of the commit at " + this + ". Write again to get a token");
+        }
+        return isBound() ? new Version(epoch, counterpart) : this;
+    }
+
+    public boolean hasFencingToken() {
+        return !isBound() || counterpart != 0;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Version version && compareTo(version) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(epoch) + Long.hashCode(position);
     }
 
     @Override

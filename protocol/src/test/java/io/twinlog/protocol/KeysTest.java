@@ -57,6 +57,24 @@ class KeysTest {
     }
 
     @Test
+    void theQuickWayGivesTheSameKeyOrNone() {
+        for (int length = 0; length < 140; length++) {
+            for (int zeroAt = -1; zeroAt < length; zeroAt++) {
+                byte[] bytes = new byte[length];
+                for (int at = 0; at < length; at++) {
+                    bytes[at] = (byte) (at == zeroAt ? 0 : 1 + 127 * at % 255);
+                }
+                List<Value> column = List.of(Value.of(bytes));
+                boolean isUsual = length >= 8 && length < 128 && zeroAt < 0;
+                ByteSink key = new ByteSink(0);
+
+                assertThat(Keys.appendIfUsual(Values.encode(column), 0, key)).isEqualTo(isUsual);
+                assertThat(key.toByteArray()).isEqualTo(isUsual ? Keys.encode(column) : new byte[0]);
+            }
+        }
+    }
+
+    @Test
     void bothZerosAreOneKey() {
         assertThat(order(List.of(Value.of(-0.0)), List.of(Value.of(0.0)))).isZero();
     }

@@ -17,8 +17,10 @@ final class Dispatcher {
     private final Tuning tuning;
     private final Collection<FollowerPipeline> feeds;
     private final Routes routes;
+    private final RackRoutes rackRoutes;
     private long dispatchedIndex;
     private long seenCommit;
+    private long relayPatience;
 
     /** Since when entries have waited without any being committed. */
     private long stalledSince = NEVER;
@@ -32,6 +34,7 @@ final class Dispatcher {
         this.tuning = tuning;
         this.feeds = feeds;
         this.routes = new Routes(self, host, feeds);
+        this.rackRoutes = new RackRoutes(self, host);
         this.dispatchedIndex = log.lastIndex();
     }
 
@@ -48,15 +51,13 @@ final class Dispatcher {
             routes.onCommitted(seenCommit);
         }
         stalledSince = seenCommit < log.lastIndex() ? Math.min(stalledSince, now) : NEVER;
-        // The wait for a relay follows the time of a commit, which includes such waits. The upper limit stops it from
-        // growing for ever.
-        long patience = Math.clamp(3 * flow.commitNanos(), tuning.relayPatienceNanos(), tuning.silenceNanos());
+        long patience = adjustPatience(flow, now);
         int relayedBytes = Math.min(flow.relayedBytes(), tuning.relayedBytes());
 
-        dispatchedIndex = flow.rotating() ? Math.max(dispatchedIndex, log.baseIndex()) : log.lastIndex();
+        dispatchedIndex = flow.usesRelays() ? Math.max(dispatchedIndex, log.baseIndex()) : log.lastIndex();
         while (dispatchedIndex < log.lastIndex()) {
             List<Entry> entries = log.entriesAfter(dispatchedIndex, log.lastIndex(), relayedBytes);
-            spread(entries, patience, now);
+            spread(entries, flow, patience, now);
             dispatchedIndex = entries.getLast().index();
         }
         Member heir = successor != null ? successor : firstInLine(now);
@@ -65,7 +66,7 @@ final class Dispatcher {
             long sendAt = feed.isBehind() && !feed.member.equals(heir) ? sendAt(feed, flow) : now;
             if (sendAt > now) {
                 next = Math.min(next, sendAt);
-            } else if (flow.rotating()) {
+            } else if (flow.usesRelays()) {
                 feed.sendEntries(relayedBytes, (last, bytes) -> routes.tutorOf(feed, last, bytes, patience, now));
             } else {
                 feed.sendEntries(tuning.appendBytes(), FollowerPipeline.Tutors.NONE);
@@ -76,11 +77,28 @@ final class Dispatcher {
     }
 
     /**
+     * The wait for a relay follows the time of a commit. That includes the waits for relays that failed, so it does not
+     * grow just after one has, or each failure would make the next take longer to find.
+     */
+    private long adjustPatience(Flow flow, long now) {
+        long longest = tuning.silenceNanos() + host.latenessNanos();
+        long wanted = Math.clamp(3 * flow.commitNanos(), tuning.relayPatienceNanos(), longest);
+        if (wanted <= relayPatience || !hasFailedRelaySince(now - 2 * wanted)) {
+            relayPatience = wanted;
+        }
+        return relayPatience;
+    }
+
+    private boolean hasFailedRelaySince(long nanos) {
+        return feeds.stream().anyMatch(feed -> feed.relayFailedAt() > nanos);
+    }
+
+    /**
      * Waking a follower costs more than the bytes do, so those that the majority does not need get fewer and larger
      * appends. If a commit is late they get all at once, and whichever is then ahead takes the place of the one that lags.
      */
     private long sendAt(FollowerPipeline feed, Flow flow) {
-        if (flow.batchNanos() == 0 || !log.configurationSettled() || isNeeded(feed)) {
+        if (flow.batchNanos() == 0 || !log.configurationSettled() || feed.keepsReadersWaiting() || isNeeded(feed)) {
             return Long.MIN_VALUE;
         }
         return Math.min(
@@ -115,7 +133,7 @@ final class Dispatcher {
         return ahead <= voters.size() / 2 && voters.contains(feed.member);
     }
 
-    private void spread(List<Entry> entries, long patience, long now) {
+    private void spread(List<Entry> entries, Flow flow, long patience, long now) {
         Position previous = log.positionAt(dispatchedIndex);
         List<FollowerPipeline> targets = new ArrayList<>(feeds.size());
         for (FollowerPipeline feed : feeds) {
@@ -128,7 +146,10 @@ final class Dispatcher {
             targets.forEach(feed -> feed.send(previous, entries));
             return;
         }
-        for (Routes.Stop stop : routes.plan(targets, entries, patience, now)) {
+        List<Routes.Stop> stops = flow.rotating()
+                ? routes.plan(targets, entries, patience, now)
+                : rackRoutes.plan(targets, log.configuration().voters(), patience, now);
+        for (Routes.Stop stop : stops) {
             if (stop.onward().isEmpty()) {
                 stop.feed().send(previous, entries);
             } else {

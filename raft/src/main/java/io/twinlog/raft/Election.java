@@ -35,6 +35,9 @@ final class Election {
     /** Until this time a leader is presumed alive, and pre-votes are refused. */
     private long loyalUntil = NEVER_HEARD;
 
+    /** The silence that {@link #loyalUntil} allows for, or {@code Long.MAX_VALUE} once that is not to grow. */
+    private long allowedSilence;
+
     /** A candidate whose log is behind this position gets no vote, even if our own log is behind it too. */
     private Position floor = Position.START;
 
@@ -75,8 +78,9 @@ final class Election {
     }
 
     void heardFrom(Member leader, long now) {
-        loyalUntil = now + tuning.silenceNanos();
-        standAt = loyalUntil + tuning.turnNanos() * turnAfter(leader.seat());
+        allowedSilence = host.silenceNanos(tuning);
+        loyalUntil = now + allowedSilence;
+        standAt = loyalUntil + turnNanos() * turnAfter(leader.seat());
         termsWithoutLeader = 0;
         quickAskingsLeft = 2 * ASKINGS_IN_TURN;
         // End the candidacy. Votes that came later would otherwise be counted against the leader's later
@@ -88,7 +92,7 @@ final class Election {
 
     void leaderGone(Member leader, long now) {
         loyalUntil = NEVER_HEARD;
-        standAt = now + tuning.turnNanos() * turnAfter(leader.seat());
+        standAt = now + turnNanos() * turnAfter(leader.seat());
     }
 
     /** Time for which this member was itself stopped says nothing about its leader. */
@@ -97,6 +101,23 @@ final class Election {
             loyalUntil += nanos;
         }
         standAt += nanos;
+    }
+
+    /** What the host learns of a slow link after the leader's last message counts too, unless the leader was given up by then. */
+    void allowForSlowLink(long lastLookedAt) {
+        long more = host.silenceNanos(tuning) - allowedSilence;
+        if (more > 0 && loyal(lastLookedAt)) {
+            allowedSilence += more;
+            excuse(more);
+        }
+    }
+
+    /** The allowance for its slow link would now be lost time. The plain silence stays, so that it is not the first to stand. */
+    void leaderSteppedDown() {
+        if (allowedSilence != Long.MAX_VALUE) {
+            excuse(tuning.silenceNanos() - allowedSilence);
+            allowedSilence = Long.MAX_VALUE;
+        }
     }
 
     void termChanged(long now) {
@@ -117,7 +138,7 @@ final class Election {
     }
 
     void startPreVote(long now) {
-        long turn = tuning.turnNanos();
+        long turn = turnNanos();
         standAt = now
                 + (quickAskingsLeft > 0
                         ? turn / ASKINGS_IN_TURN
@@ -140,7 +161,7 @@ final class Election {
         if (granted && (preVotes.isEmpty() || order > 0 || from.compareTo(self) < 0)) {
             // Of two that stand together, exactly one gives way, which avoids most split votes.
             preVotes.clear();
-            standAt = Math.max(standAt, now + 2 * tuning.turnNanos());
+            standAt = Math.max(standAt, now + 2 * turnNanos());
         }
     }
 
@@ -195,7 +216,12 @@ final class Election {
 
     private void waitForResult(long now) {
         long wait = tuning.heartbeatNanos() << Math.clamp(termsWithoutLeader - 1, 0, MAX_BACKOFF_DOUBLINGS);
-        standAt = now + wait + host.random().nextLong(wait);
+        standAt = now + 2 * host.roundTripNanos() + wait + host.random().nextLong(wait + host.roundTripNanos());
+    }
+
+    /** A head start is worth nothing unless the pre-votes can come back within it. */
+    private long turnNanos() {
+        return Math.max(tuning.turnNanos(), host.roundTripNanos());
     }
 
     private void broadcast(Message message) {

@@ -32,6 +32,9 @@ final class FollowerPipeline {
 
     /** Long enough for the transport to replace a connection that has stopped, twice. */
     private static final int SILENCES_FOR_ANY_APPEND = 6;
+
+    private static final int TAILS_FOR_ANY_APPEND = 8;
+
     /** The slowest link that is waited for: 100 KB a second. */
     private static final long NANOS_PER_BYTE = 10_000;
 
@@ -62,6 +65,9 @@ final class FollowerPipeline {
     /** Its share so far of the work of passing entries on; see {@link Routes}. */
     long charge;
 
+    /** Its readers wait until it has the entries up to here. */
+    long awaitedIndex;
+
     private final Member leader;
     private final long term;
     private final DurableState state;
@@ -89,6 +95,7 @@ final class FollowerPipeline {
     /** When it last acknowledged something that a relay had brought. */
     private long relayedAt = Long.MIN_VALUE;
 
+    private long relayFailedAt = Long.MIN_VALUE;
     private long askedAt = Long.MIN_VALUE;
     private long lastSentAt = Long.MIN_VALUE;
     private @Nullable Missing complaint;
@@ -122,6 +129,10 @@ final class FollowerPipeline {
         return lastSentAt;
     }
 
+    long relayFailedAt() {
+        return relayFailedAt;
+    }
+
     Progress progress() {
         return new Progress(member, acknowledged, copying, heardAt);
     }
@@ -148,6 +159,10 @@ final class FollowerPipeline {
         return !copying && sentIndex < log.lastIndex();
     }
 
+    boolean keepsReadersWaiting() {
+        return sentIndex < awaitedIndex;
+    }
+
     boolean keepsUp(long patience, long now) {
         return takesNextAfter(log.lastIndex()) && waitNanos(now) <= patience;
     }
@@ -160,6 +175,11 @@ final class FollowerPipeline {
     /** For how long the oldest entry in flight has gone unacknowledged. */
     long waitNanos(long now) {
         return inFlight.isEmpty() ? 0 : now - inFlight.getFirst().sentAt;
+    }
+
+    /** Whether the oldest entry in flight goes through another follower. */
+    boolean awaitsRelay() {
+        return !inFlight.isEmpty() && !inFlight.getFirst().relays.isEmpty();
     }
 
     void onAccepted(Accepted reply, long now) {
@@ -258,6 +278,7 @@ final class FollowerPipeline {
                     .findFirst()
                     .orElse(missing.relays.getLast());
             ban(late, waitedNanos, now);
+            relayFailedAt = now;
             for (InFlight sent : inFlight) {
                 if (sent.last.index() > matched && sent.relays.contains(late)) {
                     state.read(
@@ -313,11 +334,15 @@ final class FollowerPipeline {
         }
     }
 
-    /** A leader whose entries do not pass at all must fall silent, or it would lead for ever and commit nothing. */
+    /**
+     * A leader whose entries do not pass at all must fall silent, or it would lead for ever and commit nothing. On a link that is
+     * slow or stalls, even a little may take a few resends.
+     */
     private boolean mayStillArrive(InFlight oldest) {
+        long longest = SILENCES_FOR_ANY_APPEND * tuning.silenceNanos() + host.latenessNanos();
         long grace = inFlightBytes > Math.min(tuning.appendBytes(), MUCH_BYTES)
-                ? SILENCES_FOR_ANY_APPEND * tuning.silenceNanos()
-                : 0;
+                ? longest
+                : Math.min(longest, TAILS_FOR_ANY_APPEND * host.tailNanos(member));
         return heartbeatsWaited * tuning.sentHeartbeatNanos(host) <= grace + oldest.bytes * NANOS_PER_BYTE;
     }
 

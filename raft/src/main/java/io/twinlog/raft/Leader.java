@@ -51,6 +51,15 @@ final class Leader {
         return log.commitIndex() >= firstIndex;
     }
 
+    /** Zero until it is established. The follower's readers wait for that much, so its entries wait for no batch. */
+    long commitIndexFor(Member reader) {
+        FollowerPipeline feed = feeds.get(reader);
+        if (feed != null) {
+            feed.awaitedIndex = log.commitIndex();
+        }
+        return established() ? log.commitIndex() : 0;
+    }
+
     boolean handingOver() {
         return successor != null;
     }
@@ -100,7 +109,7 @@ final class Leader {
                 && log.configuration().voters().contains(to)) {
             successor = to;
             successorTold = false;
-            handOverUntil = now + tuning.silenceNanos();
+            handOverUntil = now + tuning.silenceNanos() + 2 * host.roundTripNanos();
         }
     }
 
@@ -143,7 +152,7 @@ final class Leader {
         if (now < heartbeatAt) {
             return false;
         }
-        long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos();
+        long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos() - host.latenessNanos();
         starved = !hasQuorum(feed -> feed.heardAt() > since && !feed.progress().copying());
         return starved && !hasQuorum(feed -> feed.heardAt() > since);
     }

@@ -69,6 +69,12 @@ public sealed interface Message {
     /** The sender is alive, but takes no entries until it has a copy of the state at or after its commit index. */
     record Copying(long term, long commit) implements Reply {}
 
+    /** A follower asks whether its term is still the receiver's; see {@link ReadRounds}. */
+    record ReadQuestion(long term, long round) implements Message {}
+
+    /** @param commit the commit index, from a leader that has committed an entry of its own; zero from any other member */
+    record ReadAnswer(long term, long round, long commit) implements Message {}
+
     /** The leader hands over: the receiver holds its whole log and should stand at once. */
     record TakeOver(long term) implements Message {}
 }

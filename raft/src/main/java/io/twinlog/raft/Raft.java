@@ -7,6 +7,8 @@ import io.twinlog.raft.Message.FetchCopy;
 import io.twinlog.raft.Message.Forward;
 import io.twinlog.raft.Message.PreVote;
 import io.twinlog.raft.Message.PreVoteReply;
+import io.twinlog.raft.Message.ReadAnswer;
+import io.twinlog.raft.Message.ReadQuestion;
 import io.twinlog.raft.Message.Relayed;
 import io.twinlog.raft.Message.TakeOver;
 import io.twinlog.raft.Message.Vote;
@@ -28,6 +30,8 @@ public final class Raft {
     private final RaftHost host;
     private final Tuning tuning;
     private final Election election;
+    private final ReadRounds reads;
+    private long readsDueAt = Long.MAX_VALUE;
     private @Nullable Leader leading;
     private @Nullable Follower following;
     private boolean copying;
@@ -45,6 +49,7 @@ public final class Raft {
         this.host = host;
         this.tuning = tuning;
         this.election = new Election(self, state, host, tuning);
+        this.reads = new ReadRounds(self, state, host, tuning);
         this.lastActiveAt = host.nowNanos();
     }
 
@@ -138,6 +143,19 @@ public final class Raft {
             throw new IllegalStateException(self + " does not lead");
         }
         return leading;
+    }
+
+    /**
+     * Asks for a {@link #readIndex} that covers all that is committed by now, and returns the round that will give it. That comes
+     * only while this member follows a leader.
+     */
+    public long requestReadIndex() {
+        return reads.request(host.nowNanos());
+    }
+
+    /** The latest that was found. Its index is committed here. */
+    public ReadIndex readIndex() {
+        return reads.found();
     }
 
     /** Names the members that this leader feeds besides its voters. The next leader starts with none. */
@@ -279,6 +297,9 @@ public final class Raft {
             enterTerm(message.term(), now);
         }
         if (message instanceof PreVote request) {
+            if (request.term() == term() && from.equals(leader())) {
+                election.leaderSteppedDown();
+            }
             election.onPreVote(from, request, isLeader(), now);
         } else if (message.term() == term()) {
             receiveCurrent(from, message, now);
@@ -305,8 +326,10 @@ public final class Raft {
             lead(leading, now);
         }
         state.write();
+        readsDueAt = Long.MAX_VALUE;
         if (following != null && !copying) {
             following.flush();
+            readsDueAt = reads.flush(following.leader, now);
         }
     }
 
@@ -315,7 +338,7 @@ public final class Raft {
         if (fork != null) {
             return Long.MAX_VALUE;
         }
-        long deadline = leading != null ? leading.nextDeadline() : election.standAt();
+        long deadline = leading != null ? leading.nextDeadline() : Math.min(election.standAt(), readsDueAt);
         // Being woken regularly is how a member tells its own pauses from others' silence.
         return Math.min(deadline, lastActiveAt + tuning.heartbeatNanos() * 3 / 2);
     }
@@ -365,6 +388,16 @@ public final class Raft {
             case Message.Reply reply -> {
                 if (leading != null) {
                     leading.onReply(from, reply, now);
+                }
+            }
+            case ReadQuestion question -> {
+                long commit = leading != null ? leading.commitIndexFor(from) : 0;
+                host.send(from, new ReadAnswer(term(), question.round(), commit));
+            }
+            case ReadAnswer answer -> {
+                if (following != null && !copying) {
+                    following.onCommit(from.equals(following.leader) ? answer.commit() : 0);
+                    reads.onAnswer(from, answer, following.leader);
                 }
             }
             case TakeOver _ -> {
@@ -472,6 +505,7 @@ public final class Raft {
         following = null;
         state.setBallot(new Ballot(term, null));
         election.termChanged(now);
+        reads.onNewTerm();
     }
 
     private void stopLeading() {
@@ -486,6 +520,7 @@ public final class Raft {
     private long now() {
         long now = host.nowNanos();
         long gap = now - lastActiveAt;
+        election.allowForSlowLink(lastActiveAt);
         lastActiveAt = now;
         if (gap > 2 * tuning.heartbeatNanos()) {
             long excused = gap - tuning.heartbeatNanos();

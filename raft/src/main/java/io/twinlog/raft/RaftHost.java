@@ -26,6 +26,26 @@ public interface RaftHost {
         return Long.MAX_VALUE;
     }
 
+    /** How long a leader may be silent at present, where that follows what the host has seen of its links. */
+    default long silenceNanos(Tuning tuning) {
+        return tuning.silenceNanos();
+    }
+
+    /** The time in which this member hears from a majority. Every wait for answers allows for it. */
+    default long roundTripNanos() {
+        return 0;
+    }
+
+    /** How much later than on quick links a majority's answers may come, if packets are lost on the way. */
+    default long latenessNanos() {
+        return 0;
+    }
+
+    /** How long an answer from the member may take, by its distance and its recent stalls. */
+    default long tailNanos(Member member) {
+        return 0;
+    }
+
     /** Members with the same answer are close to each other. */
     default String rackOf(Member member) {
         return "";

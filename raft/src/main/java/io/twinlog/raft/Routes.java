@@ -33,6 +33,9 @@ final class Routes {
     /** On full links every relay is waited for now and then. Charging that in full would make their turns uneven. */
     private static final int WAITING_DISCOUNT = 8;
 
+    /** Of the log, that a follower in the leader's rack sends to spare the others a second crossing. */
+    private static final int MOST_COPIES = 2;
+
     private final Member leader;
     private final RaftHost host;
     private final Collection<FollowerPipeline> feeds;
@@ -52,7 +55,7 @@ final class Routes {
         long bytes = Entry.sizeInBytes(entries);
         long longestWait = medianWait(targets, now) + patience;
         Predicate<FollowerPipeline> fit =
-                relay -> relay.waitNanos(now) <= longestWait && servesMost(relay, targets, now);
+                relay -> relay.waitNanos(now) <= longestWait && 2 * avoiding(relay, targets, now) < targets.size();
         String ownRack = host.rackOf(leader);
         List<Stop> near = new ArrayList<>();
         Map<String, List<Stop>> otherRacks = new LinkedHashMap<>();
@@ -63,7 +66,10 @@ final class Routes {
         }
         List<Stop> entrances = new ArrayList<>();
         otherRacks.values().forEach(rack -> entrances.addAll(join(rack, List.of(), fit, bytes, now)));
-        List<Stop> first = join(near, join(entrances, List.of(), fit, bytes, now), fit, bytes, now);
+        // Followers take entries in order, so a way from one rack to the next would make all wait for two crossings.
+        boolean nearCanServeAll = near.size() - 1 + otherRacks.size() <= MOST_COPIES * near.size() && !near.isEmpty();
+        List<Stop> beyond = nearCanServeAll ? entrances : join(entrances, List.of(), fit, bytes, now);
+        List<Stop> first = join(near, beyond, fit, bytes, now);
         uncommitted.add(new Turn(first.getFirst().feed, entries.getLast().index(), bytes));
         return first;
     }
@@ -98,8 +104,9 @@ final class Routes {
     /** Has one of the stops pass on to the others and to those beyond. Returns that one first, then any that it cannot serve. */
     private List<Stop> join(
             List<Stop> stops, List<Stop> beyond, Predicate<FollowerPipeline> fit, long bytes, long now) {
-        List<Stop> all = new ArrayList<>(stops);
-        all.addAll(beyond);
+        // Copies leave one after another, so those with the longer way go first.
+        List<Stop> all = new ArrayList<>(beyond);
+        all.addAll(stops);
         FollowerPipeline relay =
                 all.size() < 2 ? null : takeTurn(stops.stream().map(Stop::feed).toList(), fit, bytes);
         if (relay == null) {
@@ -132,15 +139,15 @@ final class Routes {
         return chosen;
     }
 
-    private static boolean servesMost(FollowerPipeline relay, List<FollowerPipeline> targets, long now) {
+    static int avoiding(FollowerPipeline relay, List<FollowerPipeline> targets, long now) {
         int avoiding = 0;
         for (FollowerPipeline feed : targets) {
             avoiding += feed.avoids(relay, now) ? 1 : 0;
         }
-        return 2 * avoiding < targets.size();
+        return avoiding;
     }
 
-    private static long medianWait(List<FollowerPipeline> targets, long now) {
+    static long medianWait(List<FollowerPipeline> targets, long now) {
         long[] waits = new long[targets.size()];
         Arrays.setAll(waits, i -> targets.get(i).waitNanos(now));
         Arrays.sort(waits);

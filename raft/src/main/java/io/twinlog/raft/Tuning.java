@@ -26,6 +26,11 @@ public record Tuning(
         return silenceNanos / 100;
     }
 
+    /** Between a follower's rounds of questions for its readers, while they come faster than the answers. */
+    long readPauseNanos() {
+        return commitNoticeNanos / 2;
+    }
+
     /** The largest append that goes through another follower. */
     int relayedBytes() {
         return appendBytes / 4;

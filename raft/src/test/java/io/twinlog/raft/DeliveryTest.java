@@ -14,8 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeliveryTest {
     private static final int ENTRY_BYTES = 10_000;
     private static final Tuning TUNING = new Tuning(100 * MS, 400 * MS, 10 * MS, MS, 128 << 10, 2 << 20);
-    private static final Flow ROTATING = new Flow(true, 16 << 10, 8 * MS / 5, 0);
-    private static final Flow BATCHED = new Flow(false, Integer.MAX_VALUE, 7 * MS / 5, 8 * MS);
+    private static final Flow ROTATING = new Flow(Flow.Delivery.ROTATING, 16 << 10, 8 * MS / 5, 0);
+    private static final Flow BY_RACK = new Flow(Flow.Delivery.BY_RACK, 16 << 10, 7 * MS / 5, 0);
+    private static final Flow BATCHED = Flow.direct(7 * MS / 5, 8 * MS);
 
     private final byte[] payload = new byte[ENTRY_BYTES - 64];
     private TestGroup group = new TestGroup(1, 9, 0, TUNING);
@@ -33,6 +34,19 @@ class DeliveryTest {
     }
 
     @Test
+    void inRotationAnEntryGoesToNoRackByWayOfAnother() {
+        group.racks = 3;
+        start(ROTATING);
+        load(50);
+        String own = leader.rackOf(leader.id);
+        assertThat(copies(
+                        50,
+                        link -> leader.rackOf(link.from()).equals(own)
+                                && !leader.rackOf(link.to()).equals(own)))
+                .isEqualTo(2);
+    }
+
+    @Test
     void anEntryEntersEachRackOnce() {
         for (int racks = 2; racks <= 9; racks++) {
             group = new TestGroup(1, 9, 0, TUNING);
@@ -43,6 +57,58 @@ class DeliveryTest {
             assertThat(copies(50, link -> !leader.rackOf(link.from()).equals(leader.rackOf(link.to()))))
                     .isEqualTo(racks - 1);
         }
+    }
+
+    /** A commit with no relay takes 1.4 ms, and one that waits for a relay 1.6. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void aMajorityGetsEntriesDirectlyThoughEachEntersEachRackOnce(int racks) {
+        group.racks = racks;
+        start(BY_RACK);
+        load(50);
+        for (int i = 0; i < 50; i++) {
+            propose();
+            group.run(3 * MS / 2);
+            assertThat(uncommitted()).isZero();
+        }
+        expectAllLevel();
+        long near = followers().stream()
+                .filter(member -> leader.rackOf(member.id).equals(leader.rackOf(leader.id)))
+                .count();
+        assertThat(copies(100, link -> !leader.rackOf(link.from()).equals(leader.rackOf(link.to()))))
+                .isEqualTo((double) Math.max(racks - 1, 4 - near));
+    }
+
+    @Test
+    void noCommitWaitsForTheRepairWhenAFollowerInARackDies() {
+        for (int victim = 0; victim < 8; victim++) {
+            group = new TestGroup(1, 9, 0, TUNING);
+            group.racks = 3;
+            start(BY_RACK);
+            load(20);
+            followers().get(victim).crash();
+            assertThat(load(500)).isOne();
+            expectAllLevel();
+            assertThat(copies(520, link -> link.from().equals(leader.id))).isLessThan(5.1);
+        }
+    }
+
+    @Test
+    void aFollowerThatHasStalledIsNoLongerItsRacksWayIn() {
+        group.racks = 3;
+        start(BY_RACK);
+        load(20);
+        TestMember relay = followers().stream()
+                .filter(member -> copies(20, link -> link.from().equals(member.id)) > 0)
+                .findFirst()
+                .orElseThrow();
+        group.tails.put(relay.id, 20 * MS);
+        load(5);
+        group.entryBytes.clear();
+
+        assertThat(load(500)).isOne();
+        assertThat(copies(500, link -> link.from().equals(relay.id))).isZero();
+        assertThat(copies(500, link -> link.from().equals(leader.id))).isEqualTo(4);
     }
 
     @Test
@@ -141,8 +207,9 @@ class DeliveryTest {
     @ParameterizedTest
     @ValueSource(longs = {9500, 8000, 4000, 500})
     void aMinorityThatTakesEntriesSlowlyDelaysNoCommit(long bytesPerMilli) {
-        for (Flow flow : List.of(Flow.DIRECT, BATCHED, ROTATING)) {
+        for (Flow flow : List.of(Flow.DIRECT, BATCHED, ROTATING, BY_RACK)) {
             group = new TestGroup(1, 9, 0, TUNING);
+            group.racks = flow.equals(BY_RACK) ? 3 : 1;
             start(flow);
             followers().subList(0, 4).forEach(member -> group.intakes.put(member.id, bytesPerMilli));
             load(500);

@@ -4,17 +4,18 @@ import static io.twinlog.raft.TestGroup.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Random faults, with safety checked at every step and progress once they end. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
-    private static final Flow ROTATING = new Flow(true, 100, 2 * MS, 0);
-    private static final List<Flow> FLOWS =
-            List.of(Flow.DIRECT, new Flow(false, Integer.MAX_VALUE, 2 * MS, 4 * MS), ROTATING, ROTATING);
-
-    @Test
-    void staysSafeAndRecovers() {
+    @ParameterizedTest
+    @EnumSource(names = {"ROTATING", "BY_RACK"})
+    void staysSafeAndRecovers(Flow.Delivery delivery) {
+        Flow relayed = new Flow(delivery, 100, 2 * MS, 0);
+        List<Flow> flows = List.of(Flow.DIRECT, Flow.direct(2 * MS, 4 * MS), relayed, relayed);
         int copies = 0;
+        long reads = 0;
         int archiveReads = 0;
         long changes = 0;
         long missed = 0;
@@ -26,9 +27,10 @@ class RandomFaultsTest {
                 group.racks = 1 + group.random.nextInt(3);
                 for (int step = 0; step < 1500; step++) {
                     if (step % 100 == 0) {
-                        group.flow = FLOWS.get(group.random.nextInt(FLOWS.size()));
+                        group.flow = flows.get(group.random.nextInt(flows.size()));
                     }
                     disturb(group);
+                    any(group).read();
                     group.run(group.random.nextLong(seed % 2 == 0 ? 4 * MS : 60 * MS));
                 }
                 expectRecovery(group);
@@ -36,6 +38,7 @@ class RandomFaultsTest {
                 throw new AssertionError("seed " + seed + group.members, failure);
             }
             copies += group.copies;
+            reads += group.reads;
             missed += group.sent.stream()
                     .filter(Message.Missing.class::isInstance)
                     .count();
@@ -47,7 +50,7 @@ class RandomFaultsTest {
                     .filter(entry -> entry.configuration() != null)
                     .count();
         }
-        assertThat(List.of((long) copies, (long) archiveReads, changes, missed, forwards))
+        assertThat(List.of((long) copies, (long) archiveReads, changes, missed, forwards, reads))
                 .as("the rare paths ran")
                 .allMatch(count -> count > 100);
     }

@@ -32,6 +32,8 @@ final class TestGroup {
 
     /** By member, the bytes a millisecond that its link takes in. The others have no limit. */
     final Map<Member, Long> intakes = new HashMap<>();
+    /** What the hosts say of each member's link. */
+    final Map<Member, Long> tails = new HashMap<>();
 
     /** The same for what it sends. */
     final Map<Member, Long> outputs = new HashMap<>();
@@ -39,6 +41,7 @@ final class TestGroup {
     long now;
     int copies;
     int archiveReads;
+    int reads;
     /** How often a message is lost, repeated or long delayed, and a write is slow. */
     double mischief;
 

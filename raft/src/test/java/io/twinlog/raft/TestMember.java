@@ -19,6 +19,7 @@ final class TestMember implements RaftHost, LogStorage {
     private final TestGroup group;
     private final List<Runnable> stalledWrites = new ArrayList<>();
     private final List<Entry> diskEntries = new ArrayList<>();
+    private final List<ReadIndex> openReads = new ArrayList<>();
     private Ballot diskBallot = Ballot.NONE;
     private Position diskBase = Position.START;
     private Configuration diskConfiguration;
@@ -45,6 +46,7 @@ final class TestMember implements RaftHost, LogStorage {
         running = false;
         writing = false;
         stalledWrites.clear();
+        openReads.clear();
         boot++;
     }
 
@@ -62,6 +64,7 @@ final class TestMember implements RaftHost, LogStorage {
         raft.flush();
         assertThat(raft.fork()).isNull();
         group.check(this);
+        checkReads();
         long deadline = raft.nextDeadline();
         if (deadline < wakeAt) {
             wakeAt = deadline;
@@ -70,6 +73,21 @@ final class TestMember implements RaftHost, LogStorage {
                     wakeAt = Long.MAX_VALUE;
                 }
             });
+        }
+    }
+
+    /** Asks for a read index, which must cover all that any member has committed by now. */
+    void read() {
+        step(() -> openReads.add(new ReadIndex(raft.requestReadIndex(), group.committed.size())));
+    }
+
+    private void checkReads() {
+        while (!openReads.isEmpty()
+                && openReads.getFirst().round() <= raft.readIndex().round()) {
+            assertThat(raft.readIndex().index())
+                    .as("the read index")
+                    .isBetween(openReads.removeFirst().index(), raft.log().commitIndex());
+            group.reads++;
         }
     }
 
@@ -163,6 +181,11 @@ final class TestMember implements RaftHost, LogStorage {
     @Override
     public Flow flow() {
         return group.flow;
+    }
+
+    @Override
+    public long tailNanos(Member member) {
+        return group.tails.getOrDefault(member, 0L);
     }
 
     @Override

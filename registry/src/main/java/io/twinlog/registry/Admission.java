@@ -22,7 +22,7 @@ public final class Admission {
         return registration;
     }
 
-    /** Of two admissions of a client ID, the later has the higher version. It serves as a fencing token. */
+    /** Of two admissions of a client ID, the later has the higher {@linkplain Version#fencingToken fencing token}. */
     public Version version() {
         return result.version();
     }

@@ -114,7 +114,8 @@ final class Admitting {
     private void succeed(Registration registration, Result result) {
         Version version = result.version();
         registry.seen.add(version, registry.threads.now());
-        registration.onAdmitted(version);
+        // A bound would outrank the admissions that came after this one.
+        registration.onAdmitted(version.hasFencingToken() ? version.fencingToken() : version);
         if (!outcome.complete(new Admission(registration, result, admit.claim()))) {
             // The caller has cancelled the future, or let it time out.
             registration.release();

@@ -1,5 +1,7 @@
 package io.twinlog.registry;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * million connections a map's cache misses and garbage were much of the registry's cost. Safe on any thread.
  */
 final class Connections {
-    private static final int RADIX = Character.MAX_RADIX;
+    private static final String DIGITS = "0123456789abcdefghijklmnopqrstuv";
+    private static final int DIGIT_BITS = 5;
+    private static final int RADIX = 1 << DIGIT_BITS;
+    private static final int MOST_DIGITS = Long.SIZE / DIGIT_BITS;
+    private static final long NO_NUMBER = -1;
 
     /** Those that an earlier registry has given their IDs. */
     private final Map<String, Registration> resumed = new HashMap<>();
@@ -23,10 +29,12 @@ final class Connections {
     private int used;
     private long lastNumber;
     private volatile String prefix = "";
+    private volatile String markedPrefix = Programs.MARK;
 
-    /** @param unique a text that the cluster gives to nobody else */
+    /** @param unique an ASCII text that the cluster gives to nobody else */
     void beginIdsWith(String unique) {
         prefix = unique + ":";
+        markedPrefix = Programs.MARK + prefix;
     }
 
     /** Gives the connection its number and its place. */
@@ -47,7 +55,9 @@ final class Connections {
         if (registration.equals(byPlace[registration.place])) {
             byPlace[registration.place] = null;
             freePlaces[free++] = registration.place;
-            resumed.remove(registration.resumedId);
+            if (registration.resumedId != null) {
+                resumed.remove(registration.resumedId);
+            }
         }
     }
 
@@ -55,21 +65,53 @@ final class Connections {
         if (registration.resumedId != null) {
             return registration.resumedId;
         }
-        return (registration.isMarked ? Programs.MARK : "") + prefix + Long.toString(registration.number, RADIX) + ":"
-                + Integer.toString(registration.place, RADIX);
+        byte[] start = (registration.isMarked ? markedPrefix : prefix).getBytes(ISO_8859_1);
+        int numberEnd = start.length + digitsOf(registration.number);
+        byte[] id = Arrays.copyOf(start, numberEnd + 1 + digitsOf(registration.place));
+        writeDigits(registration.number, id, numberEnd);
+        id[numberEnd] = ':';
+        writeDigits(registration.place, id, id.length);
+        return new String(id, ISO_8859_1);
+    }
+
+    private static int digitsOf(long number) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(number | 1) + DIGIT_BITS - 1) / DIGIT_BITS;
+    }
+
+    private static void writeDigits(long number, byte[] id, int end) {
+        for (int at = end, left = digitsOf(number); left > 0; left--, number >>>= DIGIT_BITS) {
+            id[--at] = (byte) DIGITS.charAt((int) number & (RADIX - 1));
+        }
     }
 
     /** Null if the connection is gone, or belonged to an earlier broker of the same name. */
     @Nullable
-    synchronized Registration find(String id) {
-        Registration found = id.startsWith(prefix, id.startsWith(Programs.MARK) ? Programs.MARK.length() : 0)
-                ? at(Integer.parseInt(id, id.lastIndexOf(':') + 1, id.length(), RADIX))
-                : null;
-        return found != null && idOf(found).equals(id) ? found : resumed.get(id);
+    Registration find(String id) {
+        boolean isMarked = id.startsWith(Programs.MARK);
+        String start = isMarked ? markedPrefix : prefix;
+        int colon = id.startsWith(start) ? id.indexOf(':', start.length()) : -1;
+        long number = colon < 0 ? NO_NUMBER : readDigits(id, start.length(), colon);
+        long place = colon < 0 ? NO_NUMBER : readDigits(id, colon + 1, id.length());
+        synchronized (this) {
+            Registration found = place >= 0 && place < used ? byPlace[(int) place] : null;
+            return found != null && found.number == number && found.isMarked == isMarked && found.resumedId == null
+                    ? found
+                    : resumed.get(id);
+        }
     }
 
-    private @Nullable Registration at(int place) {
-        return place < used ? byPlace[place] : null;
+    /** Takes only what {@link #writeDigits} writes. */
+    private static long readDigits(String id, int from, int to) {
+        long number = 0;
+        for (int at = from; at < to; at++) {
+            char digit = id.charAt(at);
+            boolean isLetter = digit >= 'a' && digit <= 'v';
+            if (!isLetter && (digit < '0' || digit > '9')) {
+                return NO_NUMBER;
+            }
+            number = (number << DIGIT_BITS) | (isLetter ? digit - 'a' + 10 : digit - '0');
+        }
+        return digitsOf(number) == to - from && to - from <= MOST_DIGITS ? number : NO_NUMBER;
     }
 
     List<Registration> all() {

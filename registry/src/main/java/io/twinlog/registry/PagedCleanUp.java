@@ -56,7 +56,17 @@ final class PagedCleanUp {
 
     private static Step asRead(Step step) {
         if (step instanceof Step.DeletePrefix range) {
-            return new Step.Scan(range.table(), null, range.prefix(), Map.of(), Map.of(), Map.of(), PAGE, false);
+            return new Step.Scan(
+                    range.table(),
+                    null,
+                    range.prefix(),
+                    Map.of(),
+                    Map.of(),
+                    Map.of(),
+                    PAGE,
+                    false,
+                    new Step.Selection(false, range.startsWith(), null),
+                    null);
         } else if (step instanceof Step.If branch) {
             return new Step.If(branch.condition(), asReads(branch.then()), asReads(branch.otherwise()));
         } else if (step instanceof Step.Row row && row.operation() == Step.RowOperation.DELETE) {

@@ -144,8 +144,10 @@ public final class Registration {
      * first or your clean-up failed. Leased rows are then left to the end of the broker's lease.
      */
     public synchronized CompletionStage<Boolean> gone() {
-        if (gone == null) {
-            gone = state == State.GONE ? CompletableFuture.completedFuture(rowsAreGone) : registry.threads.newFuture();
+        if (state == State.GONE) {
+            return CompletableFuture.completedFuture(rowsAreGone);
+        } else if (gone == null) {
+            gone = registry.threads.newFuture();
         }
         return gone;
     }
@@ -430,6 +432,8 @@ public final class Registration {
         registry.connections.remove(this);
         CompletableFuture<Boolean> waiting = gone;
         if (waiting != null) {
+            // An old object keeps what it refers to alive through young collections, even once it is garbage itself.
+            gone = null;
             registry.threads.execute(() -> waiting.complete(noRowIsLeft));
         }
     }

@@ -43,6 +43,9 @@ final class WaveBenchmark {
     private static final int LANES = 8192;
     private static final int USERS = 10_000;
     private static final Duration TTL = Duration.ofSeconds(10);
+    /** A cold cluster would have some calls shed under the default, and the hand-written broker repeats none. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
     private static final byte[] FILLER = new byte[100];
 
     private enum Way {
@@ -76,7 +79,8 @@ final class WaveBenchmark {
 
     public static void main(String[] arguments) throws InterruptedException {
         List<Twinlog> clients = IntStream.range(0, BROKERS)
-                .mapToObj(number -> Twinlog.connect(arguments[0]))
+                .mapToObj(
+                        number -> Twinlog.options(arguments[0]).timeout(TIMEOUT).connect())
                 .toList();
         List<ProcessHandle> processes = new ArrayList<>(List.of(ProcessHandle.current()));
         for (int i = 3; i < arguments.length; i++) {

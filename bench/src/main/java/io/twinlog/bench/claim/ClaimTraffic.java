@@ -4,14 +4,13 @@ import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Draws;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.load.LoadOptions;
-import io.twinlog.bench.load.Names;
 import io.twinlog.bench.load.Traffic;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's claims. Its backlog is a first claim for each device. */
 final class ClaimTraffic implements Traffic {
     final ClaimStore store;
-    final Names names;
+    final ClaimValues values;
     final Chains chains;
 
     private final LoadOptions options;
@@ -20,19 +19,15 @@ final class ClaimTraffic implements Traffic {
     private long lastNumber;
     private int nextUnclaimed;
 
-    ClaimTraffic(LoadOptions options, int lane, ClaimStore store, Names names, Findings wrong) {
+    ClaimTraffic(LoadOptions options, int lane, ClaimStore store, ClaimValues values, Findings wrong) {
         this.options = options;
         this.store = store;
-        this.names = names;
+        this.values = values;
         lanes = options.lanes();
         chains = new Chains(options.devices, lanes, wrong);
         draws = new Draws(options, options.devices, lane, _ -> 0);
         lastNumber = lane;
         nextUnclaimed = lane;
-    }
-
-    byte[] record(int device, long number) {
-        return names.record(device, number, options.connectionBytes);
     }
 
     @Override

@@ -26,10 +26,11 @@ public final class Claims implements Workload {
     private Claims(LoadOptions options, ClaimStore store) {
         this.options = options;
         this.store = store;
-        names = new Names(options.seed, CLIENT_ID_BYTES, CLIENT_ID_BYTES);
+        ClaimValues values = ClaimValues.of(options);
+        names = values.names();
         store.loadUsers(options.users, user -> names.filler(user, options.userBytes));
         lanes = IntStream.range(0, options.lanes())
-                .mapToObj(lane -> new ClaimTraffic(options, lane, store, names, wrong))
+                .mapToObj(lane -> new ClaimTraffic(options, lane, store, values, wrong))
                 .toList();
         driver = new Driver(lanes, options, wrong);
     }
@@ -58,7 +59,7 @@ public final class Claims implements Workload {
             int device = device(clientId);
             if (device >= 0) {
                 long number = names.connectionIn(record, device);
-                boolean whole = Arrays.equals(record, lane(device).record(device, number));
+                boolean whole = Arrays.equals(record, lane(device).values.record(device, number));
                 found[device] = whole && found[device] == Chains.NOBODY ? number : -1;
             }
         });

@@ -8,21 +8,29 @@ import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.BYTES;
 import static io.twinlog.protocol.ColumnType.STRING;
 
+import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Clients;
+import io.twinlog.bench.load.Errand;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.load.Names;
 import io.twinlog.bench.load.TableLoader;
+import io.twinlog.bench.load.Words;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Callback;
 import io.twinlog.client.Options;
 import io.twinlog.client.Prepared;
+import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The claim transaction on Twinlog: users on disk, and the other two tables in memory. */
 public final class TwinlogClaims implements ClaimStore {
@@ -31,7 +39,9 @@ public final class TwinlogClaims implements ClaimStore {
     private final TableDefinition users;
     private final TableDefinition owners;
     private final TableDefinition connections;
-    private final Claim.Reader reader;
+    private final RowStep claimStep;
+    private final ClaimValues values;
+    private final List<ClaimErrand> errands;
     private final Prepared program;
 
     public TwinlogClaims(Supplier<Options> cluster, LoadOptions options) {
@@ -58,11 +68,13 @@ public final class TwinlogClaims implements ClaimStore {
         steps.get(users.name(), with("name", arg(0)))
                 .expect(with("enabled", true))
                 .quiet();
-        RowStep claimStep = steps.put(owners.name(), with("id", arg(1)).and("record", arg(2)));
+        claimStep = steps.put(owners.name(), with("id", arg(1)).and("record", arg(2)));
         steps.put(connections.name(), with("id", arg(3)).and("client", arg(1))).quiet();
         program = steps.prepare();
-        reader = result ->
-                result.row(claimStep).map(row -> row.getBytes("record")).orElse(null);
+        values = ClaimValues.of(options);
+        errands = IntStream.range(0, options.brokers)
+                .mapToObj(broker -> new ClaimErrand(clients.broker(broker)))
+                .toList();
     }
 
     @Override
@@ -80,12 +92,7 @@ public final class TwinlogClaims implements ClaimStore {
 
     @Override
     public void send(Claim claim) {
-        Arguments arguments = Claim.reusedArguments()
-                .add(claim.userName())
-                .add(claim.clientId())
-                .add(claim.record())
-                .add(claim.connectionId());
-        clients.broker(claim.broker()).run(program, arguments, claim.readBy(reader));
+        Call.ship(claim, errands.get(claim.broker()));
     }
 
     @Override
@@ -103,5 +110,53 @@ public final class TwinlogClaims implements ClaimStore {
     @Override
     public void close() {
         clients.close();
+    }
+
+    private record Order(int user, int device, long number) {}
+
+    private final class ClaimErrand implements Errand<Claim, Order> {
+        private final Twinlog client;
+
+        ClaimErrand(Twinlog client) {
+            this.client = client;
+        }
+
+        @Override
+        public Twinlog client() {
+            return client;
+        }
+
+        @Override
+        public void packOrder(Claim claim, Words to) {
+            to.put(claim.user).put(claim.device).put(claim.number);
+        }
+
+        @Override
+        public Order unpackOrder(Words from) {
+            return new Order(from.nextInt(), from.nextInt(), from.next());
+        }
+
+        @Override
+        public void run(Order order, Callback callback) {
+            Arguments arguments = Call.reusedArguments()
+                    .add(Names.name(order.user))
+                    .add(values.clientId(order.device))
+                    .add(values.record(order.device, order.number))
+                    .add(values.connectionId(order.device));
+            client.run(program, arguments, callback);
+        }
+
+        @Override
+        public void packAnswer(Order order, Result result, Words to) {
+            byte[] displaced =
+                    result.row(claimStep).map(row -> row.getBytes("record")).orElse(null);
+            to.put(result.epoch()).put(result.version().position()).put(values.writerOf(displaced, order.device));
+        }
+
+        @Override
+        public void unpackAnswer(Words from, Claim claim) {
+            claim.version = new Version(from.next(), from.next());
+            claim.previous = from.next();
+        }
     }
 }

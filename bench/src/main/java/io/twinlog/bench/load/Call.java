@@ -50,6 +50,12 @@ public abstract class Call implements Callback {
     /** Starts an attempt, which ends in {@link #succeed} or {@link #fail}. False means that it cannot start yet. */
     protected abstract boolean send();
 
+    /** Starts an attempt of this very call, on the event thread of the errand's client. */
+    public static <C extends Call> void ship(C call, Errand<C, ?> errand) {
+        Lane lane = Objects.requireNonNull(((Call) call).lane);
+        lane.ship(call, errand);
+    }
+
     /** Reads the result that this call got as a callback, before {@link #check}. Throws if it cannot be right. */
     protected void read(Result given) {}
 

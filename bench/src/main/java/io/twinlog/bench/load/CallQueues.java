@@ -23,6 +23,8 @@ final class CallQueues {
             .limit(TRAYS)
             .toList();
 
+    private final MpscUnboundedArrayQueue<Shuttle.Answers> batches = new MpscUnboundedArrayQueue<>(CHUNK);
+
     static byte trayOf(Call call) {
         return (byte) (call.broker() & (TRAYS - 1));
     }
@@ -56,9 +58,18 @@ final class CallQueues {
         incoming.get(call.tray).add(call);
     }
 
-    /** Takes up to that many from each tray, and returns whether any has more. */
+    /** Any thread may call this. */
+    void finished(Shuttle.Answers answers) {
+        batches.add(answers);
+    }
+
+    /** Takes up to that many for each tray, and returns whether there may be more. */
     boolean collect(List<Call> calls, int mostPerTray) {
-        boolean more = false;
+        int most = TRAYS * mostPerTray;
+        for (Shuttle.Answers batch; calls.size() < most && (batch = batches.poll()) != null; ) {
+            batch.unpack(calls);
+        }
+        boolean more = calls.size() >= most;
         for (MpscUnboundedArrayQueue<Call> tray : incoming) {
             more |= tray.drain(calls::add, mostPerTray) == mostPerTray;
         }

@@ -15,10 +15,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** A benchmark's clients of a Twinlog cluster: one for each broker, and one for loading and checking. */
 public final class Clients implements AutoCloseable {
+    /** Connects a client from where the broker of that number stands. */
+    public interface Placement {
+        Placement ANYWHERE = (client, _) -> client.connect();
+
+        Twinlog connect(Options client, int broker);
+    }
+
     private final Twinlog operator;
     private final List<Twinlog> brokers;
 
@@ -27,9 +34,9 @@ public final class Clients implements AutoCloseable {
         options.validate();
         Duration deadline = Duration.ofMillis(options.deadlineMs);
         operator = cluster.get().timeout(deadline).connect();
-        brokers = Stream.generate(() ->
-                        cluster.get().timeout(deadline).retryRefusals(false).connect())
-                .limit(options.brokers)
+        brokers = IntStream.range(0, options.brokers)
+                .mapToObj(broker -> options.placement.connect(
+                        cluster.get().timeout(deadline).retryRefusals(false), broker))
                 .toList();
     }
 

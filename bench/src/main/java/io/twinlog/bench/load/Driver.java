@@ -7,9 +7,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs a workload's lanes at a rate, and gathers their figures. */
 public final class Driver implements AutoCloseable {
@@ -19,8 +21,7 @@ public final class Driver implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(2);
     private static final Duration EARLY_POLL = Duration.ofMillis(20);
 
-    private final GapMeter mainGaps = new GapMeter();
-    private final GapMeter besideGaps = new GapMeter();
+    private final Function<Flow, GapMeter> gaps = eachFlow(_ -> new GapMeter());
     private final Findings failures = new Findings();
     private final Findings wrongAnswers;
     private final Duration deadline;
@@ -42,11 +43,16 @@ public final class Driver implements AutoCloseable {
         lanes = IntStream.range(0, traffic.size())
                 .mapToObj(number -> {
                     Traffic share = traffic.get(number);
-                    return new Lane(
-                            number, share, options, share.isBeside() ? besideGaps : mainGaps, failures, wrongAnswers);
+                    return new Lane(number, share, options, gaps.apply(share.flow()), failures, wrongAnswers);
                 })
                 .toList();
         crew = new LaneThreads(lanes);
+    }
+
+    /** Asks once for each flow, and keeps the answers. */
+    private static <T> Function<Flow, T> eachFlow(Function<Flow, T> make) {
+        List<T> made = Stream.of(Flow.values()).map(make).toList();
+        return flow -> made.get(flow.ordinal());
     }
 
     /** Every call that never succeeded, in any run or outside one. */
@@ -89,16 +95,16 @@ public final class Driver implements AutoCloseable {
 
     /** The same, but cut short as soon as the main stream's total so far is hopeless. */
     Figures run(double rate, Duration length, Consumer<Figures> eachSecond, Predicate<RunCounts> hopeless) {
+        StrainReading firstReading = new StrainReading(crew);
+        StrainReading lastReading = firstReading;
         long start = System.nanoTime();
         long end = start + length.toNanos();
-        mainGaps.start(start);
-        besideGaps.start(start);
+        Stream.of(Flow.values()).map(gaps).forEach(meter -> meter.start(start));
         crew.expect(rate);
         lanes.forEach(lane -> lane.begin(rate, start, length.toNanos(), flatOutWindow()));
-        RunCounts main = new RunCounts();
-        RunCounts beside = new RunCounts();
+        Function<Flow, RunCounts> total = eachFlow(_ -> new RunCounts());
         long secondStart = start;
-        // The main stream is measured until its own last answer, even if a slow disk keeps the other open.
+        // The main stream is measured until its own last answer, even if a slow disk keeps another open.
         long mainEnd = start;
         boolean mainDone = false;
         for (boolean done = false; !done; ) {
@@ -109,23 +115,24 @@ public final class Driver implements AutoCloseable {
                 end = Math.min(end, now);
                 long last = end;
                 lanes.forEach(lane -> lane.endAt(last));
-                mainDone = lanes.stream().allMatch(lane -> lane.isBeside() || lane.isDone());
+                mainDone = lanes.stream().allMatch(lane -> lane.flow() != Flow.MAIN || lane.isDone());
                 done = mainDone && lanes.stream().allMatch(Lane::isDone);
             }
             if (done || (now - secondStart >= SECOND_NANOS && Math.abs(end - now) > SECOND_NANOS / 10)) {
-                RunCounts mainSecond = gather(false, mainGaps, secondStart, mainEnd);
-                RunCounts besideSecond = gather(true, besideGaps, secondStart, now);
-                main.add(mainSecond);
-                beside.add(besideSecond);
+                Function<Flow, RunCounts> second = gather(secondStart, mainEnd, now);
+                Stream.of(Flow.values()).forEach(flow -> total.apply(flow).add(second.apply(flow)));
+                RunCounts mainSecond = second.apply(Flow.MAIN);
+                StrainReading reading = new StrainReading(crew);
                 if (mainSecond.nanos > 0) {
-                    eachSecond.accept(Figures.of(rate, mainSecond, besideSecond));
+                    eachSecond.accept(Figures.of(rate, second, reading.since(lastReading)));
                 }
+                lastReading = reading;
                 if (rate == FLAT_OUT && !done) {
                     peakRate = mainSecond.committed / mainSecond.seconds();
                     lanes.forEach(lane -> lane.keepOpen(flatOutWindow()));
                 }
                 secondStart = now;
-                if (hopeless.test(main)) {
+                if (hopeless.test(total.apply(Flow.MAIN))) {
                     end = Math.min(end, now);
                     lanes.forEach(Lane::cancel);
                 }
@@ -133,7 +140,7 @@ public final class Driver implements AutoCloseable {
         }
         stopping = false;
         crew.expect(0);
-        return Figures.of(rate, main, beside);
+        return Figures.of(rate, total, lastReading.since(firstReading));
     }
 
     /** For each lane that has arrivals. */
@@ -141,13 +148,17 @@ public final class Driver implements AutoCloseable {
         return options.peakInFlightAt(peakRate) / (options.oneKey ? 1 : options.lanes());
     }
 
-    private RunCounts gather(boolean beside, GapMeter gaps, long from, long now) {
+    private Function<Flow, RunCounts> gather(long from, long mainEnd, long now) {
+        return eachFlow(flow -> gather(flow, from, flow == Flow.MAIN ? mainEnd : now));
+    }
+
+    private RunCounts gather(Flow flow, long from, long now) {
         RunCounts sum = new RunCounts();
         sum.nanos = Math.max(0, now - from);
         for (Lane lane : lanes) {
-            if (lane.isBeside() == beside) {
+            if (lane.flow() == flow) {
                 lane.moveTallyTo(sum);
-                sum.maxGapNanos = Math.max(sum.maxGapNanos, gaps.takeLongest(now));
+                sum.maxGapNanos = Math.max(sum.maxGapNanos, gaps.apply(flow).takeLongest(now));
             }
         }
         return sum;
@@ -155,7 +166,7 @@ public final class Driver implements AutoCloseable {
 
     /** When the main stream last got an answer, by {@link System#nanoTime}. */
     public long lastAnswerNanos() {
-        return mainGaps.lastNanos();
+        return gaps.apply(Flow.MAIN).lastNanos();
     }
 
     /** Ends the current run early, from any thread. */

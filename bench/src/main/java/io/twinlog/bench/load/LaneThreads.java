@@ -1,7 +1,10 @@
 package io.twinlog.bench.load;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +29,11 @@ final class LaneThreads implements AutoCloseable {
     /** Far below what a thread can do, so that its own delay adds little to any latency. */
     private static final double RATE_PER_THREAD = 100_000;
 
+    /** Between two threads' counters, so that they share no cache line. */
+    private static final int SPACING = 16;
+
     private final List<Lane> lanes;
+    private final AtomicLongArray busy;
     private final List<Thread> threads;
     private volatile int neededForRate = 1;
     private volatile int working = 1;
@@ -35,6 +42,7 @@ final class LaneThreads implements AutoCloseable {
     /** Starts at once. */
     LaneThreads(List<Lane> lanes) {
         this.lanes = lanes;
+        busy = new AtomicLongArray(SPACING * lanes.size());
         threads = IntStream.range(0, lanes.size())
                 .mapToObj(number ->
                         Thread.ofPlatform().daemon().name("bench-lane").unstarted(() -> work(number)))
@@ -46,6 +54,13 @@ final class LaneThreads implements AutoCloseable {
     void expect(double rate) {
         neededForRate = (int) Math.clamp(Math.ceil(rate / RATE_PER_THREAD), 1, threads.size());
         LockSupport.unpark(threads.getFirst());
+    }
+
+    /** How long each thread has had work so far, by its number. That includes its waits for a core in the middle of a pass. */
+    Map<Long, Long> busyNanos() {
+        return IntStream.range(0, threads.size())
+                .boxed()
+                .collect(Collectors.toMap(Integer::longValue, number -> busy.get(SPACING * number)));
     }
 
     private void work(int number) {
@@ -65,8 +80,11 @@ final class LaneThreads implements AutoCloseable {
             }
             long period = PASS_NANOS << Math.min((crew - 1) / THREADS_PER_DOUBLING, MOST_DOUBLINGS);
             long nextPass = (Math.floorDiv(now + untilWork, period) + 1) * period;
+            long passed = System.nanoTime();
+            boolean behind = untilWork == Lane.AT_ONCE || passed - now >= period;
             // The sleep is never zero, so that the driver gets the lanes' locks in between.
-            LockSupport.parkNanos(untilWork == Lane.AT_ONCE ? 1 : Math.max(1, nextPass - System.nanoTime()));
+            LockSupport.parkNanos(untilWork == Lane.AT_ONCE ? 1 : Math.max(1, nextPass - passed));
+            busy.addAndGet(SPACING * number, (behind ? System.nanoTime() : passed) - now);
         }
     }
 
@@ -74,7 +92,7 @@ final class LaneThreads implements AutoCloseable {
     private void callOthers() {
         int needed = neededForRate;
         for (Lane lane : lanes) {
-            needed = lane.hadBacklog() && !lane.isBeside() ? threads.size() : needed;
+            needed = lane.hadBacklog() && lane.flow() == Flow.MAIN ? threads.size() : needed;
         }
         if (needed != working) {
             working = needed;

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** What every workload lets its user choose. */
 public class LoadOptions implements Cloneable {
     public static final int USUAL_DEVICES = 2_000_000;
-    public static final int MOST_DEVICES = 50_000_000;
+    public static final int MOST_DEVICES = 200_000_000;
 
     private static final int LEAST_PEAK_IN_FLIGHT = 4096;
     private static final double PEAK_QUEUE_SECONDS = 0.008;
@@ -51,6 +51,12 @@ public class LoadOptions implements Cloneable {
     @Option(names = "--one-key", description = "Send every transaction to one client ID.")
     public boolean oneKey;
 
+    @Option(
+            names = "--burst-height",
+            paramLabel = "N",
+            description = "For 100 ms of each second, calls arrive at this many times the rate. Default: 1.")
+    public double burstHeight = 1;
+
     @Option(names = "--brokers", paramLabel = "N", description = "Each has its own client. Default: ${DEFAULT-VALUE}.")
     public int brokers = 9;
 
@@ -92,6 +98,9 @@ public class LoadOptions implements Cloneable {
             description = "Of the tables, which are emptied first. Default: wave_, claim_ or shape_.")
     public @Nullable String tablePrefix;
 
+    /** No option sets it. A harness that has zones does. */
+    public Clients.Placement placement = Clients.Placement.ANYWHERE;
+
     /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
     public void validate() {
         require("--devices", devices, 1, MOST_DEVICES);
@@ -101,6 +110,7 @@ public class LoadOptions implements Cloneable {
         require("--connection-bytes", connectionBytes, 16, 1 << 18);
         require("--hot-share", hotShare, 0, 1);
         require("--hot-skew", hotSkew, 0, 10);
+        require("--burst-height", burstHeight, 1, 9);
         require("--brokers", brokers, 1, 1000);
         require("--threads", threads, 1, 64);
         require("--in-flight", inFlight, threads, 2_000_000);

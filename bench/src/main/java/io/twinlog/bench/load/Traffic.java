@@ -21,8 +21,7 @@ public interface Traffic {
         return false;
     }
 
-    /** Traffic beside the main stream is measured apart from it. */
-    default boolean isBeside() {
-        return false;
+    default Flow flow() {
+        return Flow.MAIN;
     }
 }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ public final class Trial implements AutoCloseable {
     public final Consumer<String> progress;
 
     private final Map<String, Number> notes = new ConcurrentSkipListMap<>();
+    private final List<Figures> seconds = new CopyOnWriteArrayList<>();
     private @Nullable Workload workload;
 
     public Trial(LocalCluster cluster, RunOptions run, WaveOptions options, Consumer<String> progress) {
@@ -112,12 +114,11 @@ public final class Trial implements AutoCloseable {
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
-        Figures figures = wave.driver()
-                .run(
-                        run.offeredRate(),
-                        UNTIL_STOPPED,
-                        second -> progress.accept(
-                                "  %s   disk %,.0f/s".formatted(second.summary(), second.besidePerSecond())));
+        Figures figures = wave.driver().run(run.offeredRate(), UNTIL_STOPPED, second -> {
+            seconds.add(second);
+            progress.accept("  %s   disk %,.0f/s"
+                    .formatted(second.summary(), second.disk().perSecond()));
+        });
         try {
             happening.join();
         } catch (CompletionException e) {
@@ -125,6 +126,11 @@ public final class Trial implements AutoCloseable {
                     Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
         }
         return figures;
+    }
+
+    /** Those that {@link #during} has run so far. Any thread may ask. */
+    public List<Figures> seconds() {
+        return List.copyOf(seconds);
     }
 
     /** Returns when the condition came true, by {@link System#nanoTime}. */

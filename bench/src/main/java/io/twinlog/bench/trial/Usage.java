@@ -61,22 +61,6 @@ public final class Usage {
                 .collect(Collectors.joining(", "));
     }
 
-    public static void keepOffCoresBelow(int first) {
-        int last = Runtime.getRuntime().availableProcessors() - 1;
-        String self = Long.toString(ProcessHandle.current().pid());
-        try {
-            if (first <= last) {
-                new ProcessBuilder("taskset", "-a", "-p", "-c", first + "-" + last, self)
-                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                        .start()
-                        .onExit()
-                        .join();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     /** The most memory that the process has had resident, as Linux reports it. */
     public static long peakMegabytes(ProcessHandle process) {
         try {

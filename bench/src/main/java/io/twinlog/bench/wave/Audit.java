@@ -4,19 +4,23 @@ import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.load.Names;
 import io.twinlog.client.Row;
 import io.twinlog.protocol.TableDefinition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One reading of every table, while no call is open, against what the answers imply. */
@@ -26,6 +30,9 @@ final class Audit {
 
     /** A row about which they say nothing. */
     private static final int UNKNOWN = -2;
+
+    private static final int BATCH_ROWS = 2048;
+    private static final int MOST_BATCHES = 16;
 
     final Findings wrong = new Findings();
 
@@ -98,27 +105,45 @@ final class Audit {
      * @param identify the number of a row that is exactly as expected
      */
     private void compare(TableDefinition table, int count, IntPredicate expected, ToIntFunction<Row> identify) {
-        BitSet seen = new BitSet();
-        reader.accept(table.name(), row -> {
+        AtomicIntegerArray seen = new AtomicIntegerArray(count / Integer.SIZE + 1);
+        checkInBatches(table, row -> {
             if (endedLeases.contains(row.stored().leaseNumber())) {
                 lingering.incrementAndGet();
                 return;
             }
             int number = identify.applyAsInt(row);
-            if (number == UNKNOWN) {
-                return;
-            }
-            if (number == WRONG || !expected.test(number) || seen.get(number)) {
+            if (number != UNKNOWN && (number == WRONG || !expected.test(number) || !isFirstSight(seen, number))) {
                 wrong.add("the answers do not imply the row " + row);
-            } else {
-                seen.set(number);
             }
         });
-        for (int number = seen.nextClearBit(0); number < count; number = seen.nextClearBit(number + 1)) {
-            if (expected.test(number)) {
-                wrong.add(table.name() + " lacks row " + number + " as the answers imply it");
+        IntStream.range(0, count)
+                .parallel()
+                .filter(number -> (seen.get(number / Integer.SIZE) & (1 << number)) == 0 && expected.test(number))
+                .forEach(number -> wrong.add(table.name() + " lacks row " + number + " as the answers imply it"));
+    }
+
+    private static boolean isFirstSight(AtomicIntegerArray seen, int number) {
+        int bit = 1 << number;
+        return (seen.getAndAccumulate(number / Integer.SIZE, bit, (bits, added) -> bits | added) & bit) == 0;
+    }
+
+    /** Checking a row takes several times as long as reading it, so other threads do that while the next are read. */
+    private void checkInBatches(TableDefinition table, Consumer<Row> check) {
+        Deque<CompletableFuture<Void>> checking = new ArrayDeque<>();
+        List<Row> rows = new ArrayList<>();
+        reader.accept(table.name(), row -> {
+            rows.add(row);
+            if (rows.size() == BATCH_ROWS) {
+                List<Row> batch = List.copyOf(rows);
+                rows.clear();
+                checking.add(CompletableFuture.runAsync(() -> batch.forEach(check)));
+                if (checking.size() > MOST_BATCHES) {
+                    checking.removeFirst().join();
+                }
             }
-        }
+        });
+        rows.forEach(check);
+        checking.forEach(CompletableFuture::join);
     }
 
     private Devices devices(int device) {

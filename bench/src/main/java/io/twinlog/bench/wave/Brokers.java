@@ -1,5 +1,6 @@
 package io.twinlog.bench.wave;
 
+import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Clients;
 import io.twinlog.client.Lease;
 import io.twinlog.client.Twinlog;
@@ -59,7 +60,7 @@ final class Brokers implements Gateway, AutoCloseable {
         } else if (admit && options.admissions == WaveOptions.Admissions.INTERACTIVE) {
             programs.admitInteractively(clientOf(call.tenancy), call);
         } else {
-            programs.runOneShot(clientOf(call.tenancy), call);
+            Call.ship(call, brokers.get(call.tenancy.broker).errand);
         }
     }
 
@@ -95,6 +96,7 @@ final class Brokers implements Gateway, AutoCloseable {
     private final class Broker {
         final int number;
         final Twinlog client;
+        final DeviceErrand errand;
         volatile boolean dead;
 
         private final AtomicBoolean starting = new AtomicBoolean();
@@ -104,6 +106,7 @@ final class Brokers implements Gateway, AutoCloseable {
         Broker(int number, Twinlog client) {
             this.number = number;
             this.client = client;
+            errand = new DeviceErrand(client, programs, tenancies);
         }
 
         @Nullable

@@ -1,7 +1,6 @@
 package io.twinlog.bench.wave;
 
 import io.twinlog.bench.load.KeyedCall;
-import io.twinlog.client.Result;
 import io.twinlog.protocol.ErrorCode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +27,6 @@ final class DeviceCall extends KeyedCall {
     /** For a displaced device that comes back: a bit for each subscription to make again. */
     int topicsToRestore;
 
-    /** What reads the result, if the call went to a client as its callback. */
-    @Nullable
-    DevicePrograms reader;
-
     private @Nullable Answer answer;
 
     DeviceCall(DeviceTraffic traffic, Kind kind, int device, Tenancy tenancy) {
@@ -40,6 +35,10 @@ final class DeviceCall extends KeyedCall {
         this.kind = kind;
         this.device = device;
         this.tenancy = tenancy;
+    }
+
+    DeviceOrder order() {
+        return new DeviceOrder(kind, device, generation, connection, tenancy, user, fillerBytes, topic);
     }
 
     void take(Answer given) {
@@ -68,11 +67,6 @@ final class DeviceCall extends KeyedCall {
     @Override
     protected long prefetch() {
         return traffic.devices.owner(device) + (traffic.ledger.isBusy(device) ? 1 : 0);
-    }
-
-    @Override
-    protected void read(Result result) {
-        answer = Objects.requireNonNull(reader).read(this, result);
     }
 
     @Override

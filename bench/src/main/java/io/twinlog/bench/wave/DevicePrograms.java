@@ -10,6 +10,7 @@ import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Clients;
 import io.twinlog.bench.load.Names;
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Callback;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.RangeStep;
 import io.twinlog.client.Result;
@@ -147,40 +148,39 @@ final class DevicePrograms {
         return leased ? put.lease(LEASE) : put;
     }
 
-    private Arguments arguments(DeviceCall call, Arguments arguments) {
+    private Arguments arguments(DeviceOrder order, Arguments arguments) {
         arguments
-                .add(names.clientId(call.device, call.generation))
-                .add(names.connectionId(call.device, call.connection));
-        return switch (call.kind) {
+                .add(names.clientId(order.device(), order.generation()))
+                .add(names.connectionId(order.device(), order.connection()));
+        return switch (order.kind()) {
             case ADMIT ->
                 arguments
-                        .add(call.tenancy.leaseValue)
-                        .add(Names.name(call.user))
-                        .add(call.tenancy.broker)
-                        .add(names.filler(call.connection, call.fillerBytes));
+                        .add(order.tenancy().leaseValue)
+                        .add(Names.name(order.user()))
+                        .add(order.tenancy().broker)
+                        .add(names.filler(order.connection(), order.fillerBytes()));
             case RELEASE -> arguments;
-            case SUBSCRIBE -> arguments.add(call.tenancy.leaseValue).add(WaveTables.topic(call.topic));
+            case SUBSCRIBE -> arguments.add(order.tenancy().leaseValue).add(WaveTables.topic(order.topic()));
         };
     }
 
-    void runOneShot(Twinlog db, DeviceCall call) {
-        Prepared program = switch (call.kind) {
+    void runOneShot(Twinlog db, DeviceOrder order, Callback callback) {
+        Prepared program = switch (order.kind()) {
             case ADMIT -> admit;
             case RELEASE -> release;
             case SUBSCRIBE -> subscribe;
         };
-        call.reader = this;
-        db.run(program, arguments(call, Call.reusedArguments()), call);
+        db.run(program, arguments(order, Call.reusedArguments()), callback);
     }
 
-    Answer read(DeviceCall call, Result result) {
+    Answer read(DeviceOrder order, Result result) {
         List<StepResult> steps = result.steps();
         if (steps.isEmpty()) {
             return Answer.unchanged(result.version());
         }
         long deleted = steps.getLast() instanceof StepResult.Count count ? count.count() : 0;
-        return switch (call.kind) {
-            case ADMIT -> admitted(call, result.version(), row(result, 0), deleted);
+        return switch (order.kind()) {
+            case ADMIT -> admitted(order.device(), result.version(), row(result, 0), deleted);
             case RELEASE -> Answer.applied(result.version(), deleted);
             case SUBSCRIBE -> Answer.applied(result.version(), row(result, 0).isPresent() ? 1 : 0);
         };
@@ -191,11 +191,11 @@ final class DevicePrograms {
         return Optional.ofNullable(step.row()).map(row -> result.toRow(step.tableId(), row));
     }
 
-    private Answer admitted(DeviceCall call, Version version, Optional<Row> oldClaim, long deleted) {
+    private Answer admitted(int device, Version version, Optional<Row> oldClaim, long deleted) {
         return oldClaim.map(row -> new Answer(
                         version,
                         true,
-                        names.connectionIn(row.getBytes("connection"), call.device),
+                        names.connectionIn(row.getBytes("connection"), device),
                         row.getLong("broker"),
                         deleted))
                 .orElseGet(() -> Answer.applied(version, deleted));
@@ -209,8 +209,8 @@ final class DevicePrograms {
             if (error != null) {
                 call.fail(Clients.failure(error));
             } else if (committed.value().allowed()) {
-                call.succeed(
-                        admitted(call, committed.version(), committed.value().oldClaim(), Answer.NOT_TOLD));
+                call.succeed(admitted(
+                        call.device, committed.version(), committed.value().oldClaim(), Answer.NOT_TOLD));
             } else {
                 call.succeed(Answer.unchanged(committed.version()));
             }
@@ -225,7 +225,7 @@ final class DevicePrograms {
                             && row(found, 1).isPresent();
             Optional<Row> oldClaim = row(found, 2);
             if (allowed) {
-                Arguments arguments = arguments(call, new Arguments());
+                Arguments arguments = arguments(call.order(), new Arguments());
                 oldClaim.ifPresent(row -> arguments.add(row.getBytes("connection")));
                 transaction.runAtCommit(oldClaim.isPresent() ? takeOver : admitAbsent, arguments);
             }

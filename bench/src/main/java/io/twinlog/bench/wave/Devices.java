@@ -12,16 +12,19 @@ final class Devices {
     private static final int LONGS = 4;
     private static final int TOPIC_MASK = (1 << MOST_TOPICS) - 1;
 
+    /** With an array's header of 16 bytes, it keeps each device within a cache line. */
+    private static final int HEADER_PADDING = 2;
+
     private final int lanes;
     private final long[] state;
 
     Devices(int clientIds, int lanes) {
         this.lanes = lanes;
-        state = new long[Math.ceilDiv(clientIds, lanes) * LONGS];
+        state = new long[HEADER_PADDING + Math.ceilDiv(clientIds, lanes) * LONGS];
     }
 
     private int at(int device) {
-        return device / lanes * LONGS;
+        return HEADER_PADDING + device / lanes * LONGS;
     }
 
     /** The last connection that was admitted and not released. Its tenancy may have ended. */

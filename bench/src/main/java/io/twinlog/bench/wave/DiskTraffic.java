@@ -1,6 +1,7 @@
 package io.twinlog.bench.wave;
 
 import io.twinlog.bench.load.Call;
+import io.twinlog.bench.load.Flow;
 import io.twinlog.bench.load.Traffic;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ record DiskTraffic(WaveOptions options, UserChanges changes, QueueDeclarations q
     }
 
     @Override
-    public boolean isBeside() {
-        return true;
+    public Flow flow() {
+        return Flow.DISK;
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.bench.wave;
 
 import io.twinlog.bench.load.Findings;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Checks the changes to one disk table, each of which adds one to its row's revision and returns the revision before.
@@ -9,7 +10,7 @@ import java.util.BitSet;
  */
 final class Revisions {
     private final String table;
-    private final int[] answered;
+    private final AtomicIntegerArray answered;
     private final long[] sumSeen;
     private final BitSet doubtful = new BitSet();
     private final Findings wrong;
@@ -17,20 +18,25 @@ final class Revisions {
     Revisions(String table, int rows, Findings wrong) {
         this.table = table;
         this.wrong = wrong;
-        answered = new int[rows];
+        answered = new AtomicIntegerArray(rows);
         sumSeen = new long[rows];
     }
 
-    /** The least revision that a change sent now may see. */
+    /** The least revision that a change or a current read sent now may see. Any thread may ask. */
     int floor(int row) {
-        return answered[row];
+        return answered.get(row);
+    }
+
+    /** Any thread may call it. */
+    void read(int row, int floor, long seen) {
+        if (seen < floor) {
+            wrong.add("a call saw revision %d in row %d of %s, after %d changes".formatted(seen, row, table, floor));
+        }
     }
 
     void changed(int row, int floor, long seen) {
-        if (seen < floor) {
-            wrong.add("a change to row %d of %s saw revision %d, after %d changes".formatted(row, table, seen, floor));
-        }
-        answered[row]++;
+        read(row, floor, seen);
+        answered.incrementAndGet(row);
         sumSeen[row] += seen;
     }
 
@@ -43,7 +49,7 @@ final class Revisions {
     }
 
     boolean fitsFinal(int row, long revision) {
-        long count = answered[row];
+        long count = answered.get(row);
         return isDoubtful(row) ? revision >= count : revision == count && sumSeen[row] == count * (count - 1) / 2;
     }
 }

@@ -17,13 +17,14 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reconnect wave against a cluster: {@link #load} it, run its {@link #driver} any number of times, then {@link
  * #verify}. It goes on checking through failovers, resets and lost leases, and brings displaced devices back.
  */
 public final class Wave implements Workload {
-    /** How long after its time to live the rows of a lease may stay. */
+    /** How long after its time to live a row, or the rows of a lease, may stay. */
     private static final Duration CLEARING = Duration.ofSeconds(30);
 
     private static final Duration BETWEEN_AUDITS = Duration.ofMillis(500);
@@ -36,6 +37,7 @@ public final class Wave implements Workload {
     private final Brokers brokers;
     private final List<DeviceTraffic> lanes;
     private final DiskTraffic disk;
+    private final @Nullable Tickets tickets;
     private final Driver driver;
 
     private Wave(WaveOptions options, Clients clients, Consumer<String> progress) {
@@ -56,6 +58,13 @@ public final class Wave implements Workload {
                 random);
         List<Traffic> all = new ArrayList<>(lanes);
         all.add(disk);
+        if (options.readRate > 0) {
+            all.add(new LookUps(options, tables, clients, disk.changes().users));
+        }
+        tickets = options.expiringRate > 0 ? new Tickets(options, clients, wrong, progress) : null;
+        if (tickets != null) {
+            all.add(tickets);
+        }
         driver = new Driver(all, options, wrong);
     }
 
@@ -105,12 +114,15 @@ public final class Wave implements Workload {
         for (long start = System.nanoTime(); ; Waiting.sleep(BETWEEN_AUDITS)) {
             boolean lastChance = System.nanoTime() - start > limit.toNanos();
             if (audit(lastChance)) {
-                return;
+                break;
             }
             if (lastChance) {
                 throw new IllegalStateException(
                         "the cluster did not keep still long enough for its tables to be checked");
             }
+        }
+        if (tickets != null) {
+            tickets.verifyAllGo(CLEARING);
         }
     }
 

@@ -19,6 +19,8 @@ public final class WaveOptions extends LoadOptions {
     /** With fewer live than this share of all IDs, releases could seldom find a live one. */
     private static final double LEAST_LIVE_SHARE = 0.2;
 
+    private static final int MOST_CLIENT_IDS = Integer.MAX_VALUE / Devices.MOST_TOPICS;
+
     @Option(names = "--admit-share", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     public double admitShare = 55;
 
@@ -75,6 +77,21 @@ public final class WaveOptions extends LoadOptions {
             paramLabel = "N",
             description = "Disk and mixed transactions a second. Default: ${DEFAULT-VALUE}.")
     public int diskRate = 300;
+
+    @Option(
+            names = "--read-rate",
+            paramLabel = "N",
+            description = "Current reads of users a second. Default: ${DEFAULT-VALUE}.")
+    public int readRate;
+
+    @Option(
+            names = "--expiring-rate",
+            paramLabel = "N",
+            description = "Memory rows a second that are written to expire. Default: ${DEFAULT-VALUE}.")
+    public int expiringRate;
+
+    @Option(names = "--expiring-ms", paramLabel = "MS", description = "Their time to live. Default: ${DEFAULT-VALUE}.")
+    public int expiringMs = 5000;
 
     @Option(
             names = "--mixed-share",
@@ -143,6 +160,9 @@ public final class WaveOptions extends LoadOptions {
         require("--max-id-bytes", maxIdBytes, minIdBytes, 1024);
         require("--drift-seconds", driftSeconds, 0, 86_400);
         require("--disk-rate", diskRate, 0, 1_000_000);
+        require("--read-rate", readRate, 0, 1_000_000);
+        require("--expiring-rate", expiringRate, 0, 1_000_000);
+        require("--expiring-ms", expiringMs, 100, 60_000);
         require("--mixed-share", mixedShare, 0, 1);
         require("--change-skew", changeSkew, 0, 10);
         require("--queues", queues, 1, 50_000_000);
@@ -154,6 +174,10 @@ public final class WaveOptions extends LoadOptions {
         }
         if (liveShare() < LEAST_LIVE_SHARE) {
             throw new IllegalArgumentException("--release-share is too high for the admissions to keep devices live");
+        }
+        if (clientIds() > MOST_CLIENT_IDS) {
+            throw new IllegalArgumentException("--devices and the absent ones beside them are more than the "
+                    + MOST_CLIENT_IDS + " that the final check can number");
         }
     }
 

@@ -60,6 +60,18 @@ class DriverTest {
     }
 
     @Test
+    void aLaneThatCannotKeepUpIsReportedAsFull() {
+        Figures figures = run(Duration.ofMillis(200), call -> {
+            Waiting.sleep(Duration.ofMillis(10));
+            call.succeed();
+        });
+        assertThat(figures.strain().lane()).isGreaterThan(0.5);
+        assertThat(new Strain(0.95, 0.2, 0).summary()).contains("lane 95%", "FULL");
+        assertThat(new Strain(0.2, 0.95, 0).driverIsFull()).isTrue();
+        assertThat(new Strain(0.5, 0.5, 0.95).driverIsFull()).isFalse();
+    }
+
+    @Test
     void aRefusalThatIsNeverMadeGoodIsAMiss() {
         options.deadlineMs = 100;
         options.inFlight = 4;

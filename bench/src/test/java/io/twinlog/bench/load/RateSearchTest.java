@@ -16,7 +16,7 @@ class RateSearchTest {
     private double search(double peak, DoublePredicate holds) {
         RateSearch.search(peak, rate -> {
             boolean held = holds.test(rate);
-            runs.add(new RateSearch.Run(Figures.of(rate, new RunCounts(), new RunCounts()), 0, held));
+            runs.add(new RateSearch.Run(Figures.of(rate, _ -> new RunCounts(), Strain.NONE), 0, held));
             return held;
         });
         return new RateSearch(runs).best().rate();

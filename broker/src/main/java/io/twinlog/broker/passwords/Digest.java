@@ -17,6 +17,7 @@ enum Digest {
     SHA384("SHA-384", 48),
     SHA512("SHA-512", 64);
 
+    private static final Digest[] ALL = values();
     private static final ThreadLocal<Map<Digest, MessageDigest>> OF_THREAD =
             ThreadLocal.withInitial(() -> new EnumMap<>(Digest.class));
 
@@ -30,7 +31,12 @@ enum Digest {
     }
 
     static Digest named(String label) {
-        return valueOf(label.toUpperCase(Locale.ROOT));
+        for (Digest digest : ALL) {
+            if (digest.label.equalsIgnoreCase(label)) {
+                return digest;
+            }
+        }
+        throw new IllegalArgumentException("no digest is named " + label);
     }
 
     String label() {

@@ -17,15 +17,19 @@ record DigestHash(Digest digest, String text) implements PasswordHash {
         return new DigestHash(Digest.SHA256, Digest.SHA256.label() + ":" + HEX.formatHex(salt) + "::" + hash);
     }
 
-    static DigestHash parse(String text, String[] fields) {
-        if (fields.length == 1) {
-            return new DigestHash(Digest.SHA256, hex(fields[0], 32, 32));
+    /** A broker parses one for each admission, so it makes no text of the fields. */
+    static DigestHash parse(String text) {
+        int prefix = text.indexOf(':') + 1;
+        if (prefix == 0) {
+            return new DigestHash(Digest.SHA256, hex(text, 32, 32));
         }
-        HashFields.require(fields.length == 4);
-        Digest digest = Digest.named(fields[0]);
-        hex(fields[1], 0, 128);
-        hex(fields[2], 0, 128);
-        hex(fields[3], digest.bytes, digest.bytes);
+        int suffix = text.indexOf(':', prefix) + 1;
+        int hash = text.indexOf(':', suffix) + 1;
+        HashFields.require(suffix > 0 && hash > 0);
+        Digest digest = Digest.named(text.substring(0, prefix - 1));
+        HashFields.requireHex(text, prefix, suffix - 1, 0, 128);
+        HashFields.requireHex(text, suffix, hash - 1, 0, 128);
+        HashFields.requireHex(text, hash, text.length(), digest.bytes, digest.bytes);
         return new DigestHash(digest, text);
     }
 
@@ -37,7 +41,7 @@ record DigestHash(Digest digest, String text) implements PasswordHash {
         MessageDigest sum = digest.reused();
         sum.update(salt(prefix, suffix));
         sum.update(password);
-        return HashFields.isEqual(sum.digest(salt(suffix, hash)), text.substring(hash));
+        return MessageDigest.isEqual(sum.digest(salt(suffix, hash)), HEX.parseHex(text, hash, text.length()));
     }
 
     @Override

@@ -22,11 +22,16 @@ final class HashFields {
     }
 
     static String hex(String field, int leastBytes, int mostBytes) {
-        require(field.length() % 2 == 0 && field.length() >= 2 * leastBytes && field.length() <= 2 * mostBytes);
-        for (int i = 0; i < field.length(); i++) {
-            require(HexFormat.isHexDigit(field.charAt(i)));
-        }
+        requireHex(field, 0, field.length(), leastBytes, mostBytes);
         return field;
+    }
+
+    static void requireHex(String text, int from, int to, int leastBytes, int mostBytes) {
+        int digits = to - from;
+        require(digits % 2 == 0 && digits >= 2 * leastBytes && digits <= 2 * mostBytes);
+        for (int i = from; i < to; i++) {
+            require(HexFormat.isHexDigit(text.charAt(i)));
+        }
     }
 
     /** Takes the same time wherever they differ. */

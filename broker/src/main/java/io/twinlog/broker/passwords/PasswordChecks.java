@@ -51,9 +51,16 @@ public final class PasswordChecks implements AutoCloseable {
 
     /** The cheapest of the hashes that matches. It fails at once if too many checks are waiting. */
     public CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
-        CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
-        List<PasswordHash> byCost = new ArrayList<>(hashes);
+        List<PasswordHash> byCost = new ArrayList<>(0);
+        for (PasswordHash hash : hashes) {
+            if (hash.cost() > 0) {
+                byCost.add(hash);
+            } else if (hash.accepts(password)) {
+                return CompletableFuture.completedFuture(Optional.of(hash));
+            }
+        }
         byCost.sort(Comparator.comparingInt(PasswordHash::cost));
+        CompletableFuture<Optional<PasswordHash>> found = CompletableFuture.completedFuture(Optional.empty());
         for (PasswordHash hash : byCost) {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
@@ -63,9 +70,6 @@ public final class PasswordChecks implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> check(PasswordHash hash, byte[] password) {
-        if (hash.cost() == 0) {
-            return CompletableFuture.completedFuture(hash.accepts(password));
-        }
         String pair = PasswordHash.fingerprint((hash.text() + PasswordHash.fingerprint(password)).getBytes(UTF_8));
         return outcomes.get(pair, unknown -> start(hash, password));
     }

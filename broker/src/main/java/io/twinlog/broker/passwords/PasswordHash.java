@@ -30,15 +30,15 @@ public sealed interface PasswordHash permits DigestHash, Pbkdf2Hash, BcryptHash,
     /** Empty unless the text has one of the forms, and its cost is within that form's limit. */
     static Optional<PasswordHash> parse(String text) {
         String lower = text.toLowerCase(Locale.ROOT);
-        String[] fields = lower.split(":", -1);
         try {
             if (text.startsWith("$")) {
                 return Optional.of(new BcryptHash(text));
             } else if (lower.startsWith(Pbkdf2Hash.PREFIX)) {
-                return Optional.of(Pbkdf2Hash.parse(fields));
+                return Optional.of(Pbkdf2Hash.parse(lower.split(":", -1)));
+            } else if (lower.startsWith(Argon2Hash.NAME + ":")) {
+                return Optional.of(Argon2Hash.parse(lower.split(":", -1)));
             }
-            return Optional.of(
-                    fields[0].equals(Argon2Hash.NAME) ? Argon2Hash.parse(fields) : DigestHash.parse(lower, fields));
+            return Optional.of(DigestHash.parse(lower));
         } catch (IllegalArgumentException malformed) {
             return Optional.empty();
         }

@@ -1,6 +1,8 @@
 package io.twinlog.broker.policy;
 
+import io.twinlog.protocol.Failure;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Whom a {@link Policy} is for.
@@ -12,13 +14,33 @@ public record Subject(String key) {
 
     private static final String USER = "user:";
 
+    private static final String TENANT = "tenant:";
+    private static final Pattern FORM = Pattern.compile("all|(user|tenant):.+|role:[^,]+", Pattern.DOTALL);
+
+    /** @throws IllegalArgumentException unless it has the form of a key */
+    public static Subject parse(String key) {
+        if (!FORM.matcher(key).matches()) {
+            throw new IllegalArgumentException(
+                    "the subject " + Failure.quote(key) + " is not all, user:NAME, role:NAME or tenant:NAME");
+        }
+        return new Subject(key);
+    }
+
     public static Subject user(String name) {
         return new Subject(USER + name);
     }
 
     /** The user's name, if it is a user. */
     public Optional<String> asUser() {
-        return key.startsWith(USER) ? Optional.of(key.substring(USER.length())) : Optional.empty();
+        return nameAfter(USER);
+    }
+
+    public Optional<String> asTenant() {
+        return nameAfter(TENANT);
+    }
+
+    private Optional<String> nameAfter(String kind) {
+        return key.startsWith(kind) ? Optional.of(key.substring(kind.length())) : Optional.empty();
     }
 
     public static Subject role(String name) {
@@ -26,6 +48,6 @@ public record Subject(String key) {
     }
 
     public static Subject tenant(String name) {
-        return new Subject("tenant:" + name);
+        return new Subject(TENANT + name);
     }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.broker.policy;
 
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Topics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,15 +24,10 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
     /** @throws IllegalArgumentException with what is wrong with it */
     public static TopicPattern parse(String text) {
         TopicFilter template = TopicFilter.of(text);
-        List<String> levels = template.levels();
         require(!text.isEmpty() && text.equals(text.strip()), text, "is empty, or begins or ends with a space");
         require(!text.contains(","), text, "has a comma. Write + for that level");
         require(!PLACEHOLDER.matcher(text).replaceAll("").contains("%"), text, "has a % that is not %u, %c, %t or %%");
-        require(
-                levels.stream().noneMatch(level -> level.length() > 1 && hasSpecialCharacter(level)),
-                text,
-                "has a + or # that is not a whole level");
-        require(!levels.subList(0, levels.size() - 1).contains(TopicFilter.REST), text, "goes on after a #");
+        Topics.flawOfWildcards(text).ifPresent(flaw -> require(false, text, flaw));
         require(!text.startsWith(Rights.SHARED), text, "names a shared subscription. Give only its topics");
         return new TopicPattern(template, text.contains("%"));
     }
@@ -64,6 +60,38 @@ public record TopicPattern(TopicFilter template, boolean hasNames) {
             levels.add(filled);
         }
         return Optional.of(new TopicFilter(List.copyOf(levels)));
+    }
+
+    /** Whether it has {@code %u} or {@code %c}. */
+    public boolean needsAConnection() {
+        return template.levels().stream().anyMatch(TopicPattern::needsAConnection);
+    }
+
+    private static boolean needsAConnection(String level) {
+        return PLACEHOLDER
+                .matcher(level)
+                .results()
+                .anyMatch(name -> name.group().matches("%[uc]"));
+    }
+
+    /** Whether all that it can allow to any user of the tenant, with any client ID, lies within a pattern that needs no connection. */
+    public boolean isWithin(TopicPattern bound, String tenant) {
+        // A name fills one level, and puts no $ at the start of a topic. So only a level that has its own $ there is
+        // outside a +.
+        List<String> widest = new ArrayList<>();
+        for (String level : template.levels()) {
+            boolean isSystem = widest.isEmpty() && level.startsWith("$");
+            if (isSystem && needsAConnection(level)) {
+                return false;
+            }
+            widest.add(needsAConnection(level) ? TopicFilter.ONE : level);
+        }
+        Names names = new Names("", null, tenant);
+        Optional<TopicFilter> own = new TopicPattern(new TopicFilter(widest), hasNames).filterFor(names, false);
+        return !bound.needsAConnection()
+                && bound.filterFor(names, false)
+                        .flatMap(outer -> own.filter(outer::covers))
+                        .isPresent();
     }
 
     /** Whether this denial leaves no topic at all. No filter can say so, since {@code #} leaves out those that begin with {@code $}. */

@@ -62,6 +62,7 @@ class PasswordsTest {
         String letters = "0123456789abcdef:-$ x";
         for (String text : List.of(
                 PasswordHash.fingerprint(KEY),
+                PasswordHash.of(KEY, new byte[] {1, 2, 3, 4}, 0).text(),
                 "pbkdf2-sha256:3:00112233:90a26b8297314d0fb5df1e684b7f93ae26605a8efd0c30552546978ddec47d6f")) {
             for (int i = 0; i < 2000; i++) {
                 int at = random.nextInt(text.length());

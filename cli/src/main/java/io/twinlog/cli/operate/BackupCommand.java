@@ -7,7 +7,6 @@ import io.twinlog.launcher.command.Progress;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.admin.BackupSource;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
@@ -100,9 +99,7 @@ public final class BackupCommand implements Callable<Integer> {
         try (Twinlog db = client.connect()) {
             Consumer<String> warnings = spec.commandLine().getErr()::println;
             BackupFollower.untilDone(() -> db.tables().schema(), warnings);
-            if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
-                throw ErrorCode.INCOMPATIBLE.failure("--follow needs feature level 5; finish the upgrade first");
-            }
+            long siteId = db.siteId();
             BackupFollower.FullBackups fullBackups = () -> {
                 file = folder.resolve(
                         Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(":", "")
@@ -111,14 +108,14 @@ public final class BackupCommand implements Callable<Integer> {
                 try (Twinlog copier =
                         client.optionsFor(nodesOf(db)).relayIfOutOfReach().connect()) {
                     copier.tables().schema();
-                    if (copier.clusterId() != db.clusterId()) {
+                    if (copier.siteId() != siteId) {
                         throw ErrorCode.INCOMPATIBLE.failure("the nodes now belong to another cluster");
                     }
                     report(makeFile(copier));
                 }
                 return file;
             };
-            try (ChangeWriter writer = new ChangeWriter(folder, db.clusterId())) {
+            try (ChangeWriter writer = new ChangeWriter(folder, siteId)) {
                 new BackupFollower(db, writer, new FolderAudit(folder), fullBackups, warnings).run();
             }
         }
@@ -150,9 +147,7 @@ public final class BackupCommand implements Callable<Integer> {
                     throw new IOException("cannot write to standard output");
                 }
             }
-            if (db.protocolVersion() >= Wire.RELEASE_0_6_VERSION) {
-                tellCluster(db, Duration.ofNanos(System.nanoTime() - beganNanos));
-            }
+            tellCluster(db, Duration.ofNanos(System.nanoTime() - beganNanos));
             return address;
         }
     }
@@ -244,9 +239,9 @@ public final class BackupCommand implements Callable<Integer> {
             copyBy(
                     node,
                     index,
-                    levelOf(node) >= FeatureLevel.RELEASE_0_7
-                            ? BackupSource.BEGIN_AT_LEVEL_6
-                            : BackupSource.BEGIN_AND_REDACT);
+                    levelOf(node) >= FeatureLevel.RELEASE_0_8
+                            ? BackupSource.BEGIN_AT_LEVEL_7
+                            : BackupSource.BEGIN_AT_LEVEL_6);
         } catch (TwinlogException refusal) {
             if (!refusal.detail().contains(BackupSource.CANNOT_WRITE)) {
                 throw refusal;

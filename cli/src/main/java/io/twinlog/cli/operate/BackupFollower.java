@@ -210,7 +210,6 @@ final class BackupFollower {
         copiesToMend++;
     }
 
-    /** A node of release 0.6 refuses to give it. */
     private void saveClock() throws IOException {
         if (diskClock.state() == Future.State.SUCCESS) {
             AdminActions.DiskClock clock = diskClock.resultNow();
@@ -248,7 +247,7 @@ final class BackupFollower {
         if (position.isPresent()) {
             writer.restartAt(position.get().settled());
         } else {
-            // The feature level has only just risen, and that node had no change log yet.
+            // The cluster has only just begun, and that node had no change log yet.
             Files.delete(file);
         }
     }

@@ -10,7 +10,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.Seat;
 import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.protocol.Value;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
@@ -43,9 +42,10 @@ import picocli.CommandLine.Spec;
         description = "Add, change, rotate, revoke, confirm and list the credentials of clients.")
 public final class CredentialsCommand {
     private static final String TABLE = Credential.TABLE.name();
-    private static final String RIGHTS_HELP = "Such as read:users,write:conn*. The right admin:* runs the cluster.";
+    private static final String RIGHTS_HELP =
+            "Such as read:users,write:conn*. The right admin:* runs the cluster, and manage:mqtt/TENANT one tenant's users and devices.";
 
-    private static final String TO_HELP =
+    public static final String TO_HELP =
             "Write the token to this file, which only its owner can read, unless it was shared with a group alone.";
     private static final int MOST_OLD_TOKENS = 16;
 
@@ -53,7 +53,7 @@ public final class CredentialsCommand {
     private CommandSpec spec = CommandSpec.create();
 
     @Command(description = "Add a credential and print its token, which is never shown again.")
-    void add(
+    public void add(
             @Parameters(paramLabel = "NAME") String name,
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Option(names = "--to", paramLabel = "FILE", description = TO_HELP) @Nullable Path file,
@@ -63,7 +63,7 @@ public final class CredentialsCommand {
             throw new IllegalArgumentException("the root credential comes from each node's --root-hash");
         }
         String token = Tokens.generate();
-        Credential credential = new Credential(name, Tokens.hash(token), parse(rights, client));
+        Credential credential = new Credential(name, Tokens.hash(token), Rights.parse(rights));
         Consumer<Transaction> add = tx -> {
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.insert(
@@ -84,7 +84,7 @@ public final class CredentialsCommand {
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Mixin ClientOptions client)
             throws InterruptedException {
-        String granted = parse(rights, client).toString();
+        String granted = Rights.parse(rights).toString();
         takeAway(client, name, tx -> {
             find(tx, name);
             tx.update(TABLE, key(name).and("rights", granted));
@@ -216,19 +216,6 @@ public final class CredentialsCommand {
                 return true;
             });
         }
-    }
-
-    private static Rights parse(String text, ClientOptions client) {
-        Rights rights = Rights.parse(text);
-        if (rights.needLevel5()) {
-            try (Twinlog db = open(client)) {
-                if (db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
-                    throw new IllegalArgumentException(
-                            "backup:* and caps need feature level 5; finish the upgrade first");
-                }
-            }
-        }
-        return rights;
     }
 
     private static Columns key(String name) {

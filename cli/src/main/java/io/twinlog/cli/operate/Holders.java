@@ -6,7 +6,6 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.Seat;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.transactions.execute.CredentialHolders;
@@ -21,7 +20,6 @@ final class Holders {
 
     private final Columns cluster;
     private final List<Seat> seats;
-    private final boolean areRecorded;
 
     Holders(Twinlog db) {
         NodeStatus status = new Operator(db).lockManagerStatus().join();
@@ -29,10 +27,7 @@ final class Holders {
         seats = status.seats().stream()
                 .map(seat -> new Seat(seat.name(), seat.address()))
                 .toList();
-        areRecorded = status.features().level() >= FeatureLevel.RELEASE_0_6;
-        if (areRecorded) {
-            db.tables().create(CredentialHolders.TABLE);
-        }
+        db.tables().create(CredentialHolders.TABLE);
     }
 
     /** Their addresses. A seat goes by its name, and any other node by NAME=HOST:PORT. */
@@ -45,7 +40,7 @@ final class Holders {
 
     List<Seat> withoutSeats(Transaction tx) {
         List<Seat> nodes = new ArrayList<>();
-        for (Scan scan = areRecorded ? Scan.of(TABLE).prefix(cluster) : null; scan != null; ) {
+        for (Scan scan = Scan.of(TABLE).prefix(cluster); scan != null; ) {
             Page page = tx.scan(scan);
             page.rows().forEach(row -> nodes.add(new Seat(row.getString("name"), row.getString("address"))));
             scan = page.more() ? page.next(scan) : null;

@@ -2,8 +2,8 @@ package io.twinlog.cli.users;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.management.Names;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,6 @@ public record ImportedUser(
         List<String> roles,
         @Nullable String tenant,
         boolean enabled) {
-    private static final int MOST_NAME_BYTES = 1024;
-
     public ImportedUser {
         checkName(name, "a user's name");
         roles.forEach(role -> checkItem(role, "a role"));
@@ -37,21 +35,14 @@ public record ImportedUser(
         return Hashes.isOfBlank(keyHash.split(",", -1)[0]) ? new ImportedUser(name, "", roles, tenant, enabled) : this;
     }
 
-    public static String checkName(String text, String what) {
-        if (text.isEmpty()) {
-            throw ErrorCode.BAD_REQUEST.failure(what + " is empty");
-        }
-        Failure.checkLimit(utf8(text, what).length, MOST_NAME_BYTES, "bytes in " + what);
-        return text;
+    private static void checkName(String text, String what) {
+        var _ = utf8(text, what);
+        Names.check(text, what);
     }
 
-    /** For a part of a column that is a list with commas. */
-    private static String checkItem(String text, String what) {
-        if (checkName(text, what).contains(",") || !text.strip().equals(text)) {
-            throw ErrorCode.BAD_REQUEST.failure(
-                    what + " may neither hold a comma nor start or end with a space: " + Failure.quote(text));
-        }
-        return text;
+    private static void checkItem(String text, String what) {
+        var _ = utf8(text, what);
+        Names.checkItem(text, what);
     }
 
     static byte[] utf8(String text, String what) {

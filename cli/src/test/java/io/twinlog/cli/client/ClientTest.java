@@ -41,6 +41,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -143,6 +145,35 @@ class ClientTest {
                 var part = db.mirrorAsync("feeds", List.of(Value.of("gg"))).join()) {
             assertThat(whole.withPrefix(List.of(Value.of("g")))).hasSize(3);
             assertThat(part.rows()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aMirrorsReaderNeverSeesPartOfATransaction() {
+        int rows = 500;
+        long lastRound = 100;
+        db.tables().create(memoryTable("rounds").key("id", INT64).column("round", INT64));
+        LongConsumer write = round -> {
+            Steps steps = new Steps();
+            IntStream.range(0, rows)
+                    .forEach(id -> steps.put("rounds", with("id", id).and("round", round)));
+            db.run(steps);
+        };
+        write.accept(0);
+        try (var mirror = db.mirror("rounds")) {
+            IntToLongFunction roundOf =
+                    id -> mirror.get(List.of(Value.of(id))).orElseThrow().getLong("round");
+            var writer = CompletableFuture.runAsync(
+                    () -> LongStream.rangeClosed(1, lastRound).forEach(write));
+            for (long first = 0; first < lastRound && !writer.isCompletedExceptionally(); ) {
+                first = roundOf.applyAsLong(0);
+                assertThat(roundOf.applyAsLong(rows - 1)).isGreaterThanOrEqualTo(first);
+                assertThat(mirror.rows().stream()
+                                .map(row -> row.getLong("round"))
+                                .distinct())
+                        .hasSize(1);
+            }
+            writer.join();
         }
     }
 

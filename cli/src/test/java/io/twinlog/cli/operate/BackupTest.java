@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.twinlog.cli.RestoreCommand;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Columns;
@@ -16,14 +17,17 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.Metrics;
 import io.twinlog.server.admin.Operator;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +77,7 @@ class BackupTest {
             while (acknowledged.get() < 20) {
                 commit(db, acknowledged.getAndIncrement());
             }
+            backUpAndAwaitItsAge(old, db, "earlier");
             AtomicBoolean stop = new AtomicBoolean();
             CompletableFuture<Version> writer = CompletableFuture.supplyAsync(() -> {
                 Version last;
@@ -101,7 +106,8 @@ class BackupTest {
             restored.awaitReady();
             int count = transactionsIn(db);
             assertThat(count).isGreaterThanOrEqualTo(acknowledgedBefore);
-            assertThat(new Operator(db).status().join().backupAgeSeconds()).containsKey("full");
+            assertThat(fullBackupAge(db)).isInfinite();
+            backUpAndAwaitItsAge(restored, db, "own");
             assertThat(commit(db, count).epoch()).isGreaterThan(lastOfOld.epoch());
         }
     }
@@ -178,5 +184,21 @@ class BackupTest {
                 assertThat(commit(db, 20).epoch()).isGreaterThan(lastOfOld.epoch());
             }
         }
+    }
+
+    private void backUpAndAwaitItsAge(LocalCluster cluster, Twinlog db, String name) {
+        run(new BackupCommand(), "--connect " + cluster.node("n1").seat() + " --to " + folder.resolve(name));
+        assertThat(Waiting.until(() -> Double.isFinite(fullBackupAge(db)), Duration.ofMinutes(1)))
+                .isTrue();
+    }
+
+    private static double fullBackupAge(Twinlog db) {
+        return Metrics.of(new Operator(db).status().join(), List.of()).stream()
+                .filter(metric -> metric.getMetadata().getName().equals("twinlog_backup_age_seconds"))
+                .flatMap(metric -> ((GaugeSnapshot) metric).getDataPoints().stream())
+                .filter(point -> "full".equals(point.getLabels().get("kind")))
+                .findFirst()
+                .orElseThrow()
+                .getValue();
     }
 }

@@ -106,10 +106,20 @@ class ContinuousBackupTest {
         }
     }
 
+    /** The audit trail records the full backup by a commit, so a version that is read before it may be older than the backup. */
+    private void awaitFirstBackup(Twinlog db) throws InterruptedException {
+        awaitBackup(RestorePoint.LATEST);
+        awaitBackup(db.reads().version());
+    }
+
     private void awaitBackup(Version version) throws InterruptedException {
+        awaitBackup(RestorePoint.of(version));
+    }
+
+    private void awaitBackup(RestorePoint point) throws InterruptedException {
         await(() -> {
             assertThat(followers.getLast().isAlive()).as("the follower runs").isTrue();
-            return catchIOException(() -> RestorePlan.of(backup(), RestorePoint.of(version))) == null;
+            return catchIOException(() -> RestorePlan.of(backup(), point)) == null;
         });
     }
 
@@ -176,7 +186,7 @@ class ContinuousBackupTest {
             createTables(db);
             createCards(db);
             follow(cluster);
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             AtomicBoolean stop = new AtomicBoolean();
             CompletableFuture<Void> writer = CompletableFuture.runAsync(
                     () -> {
@@ -277,7 +287,7 @@ class ContinuousBackupTest {
             createTables(db);
             putForAnHour(db, "guest");
             long writtenBy = System.nanoTime();
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             Thread.sleep(1500);
             long mostLeft = Duration.ofHours(1)
                     .minusNanos(System.nanoTime() - writtenBy)
@@ -308,7 +318,7 @@ class ContinuousBackupTest {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
                 Twinlog db = connect(cluster)) {
             follow(cluster);
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             createTables(db);
             Steps steps = new Steps();
             steps.put("users", row("ada"));
@@ -364,7 +374,7 @@ class ContinuousBackupTest {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 3);
                 Twinlog db = connect(cluster)) {
             follow(cluster.node("n3").seat().toString(), "--timeout-ms=10000");
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             cluster.kill("n3");
             for (Path file : Folders.list(backup())) {
                 if (file.toString().endsWith(RestorePlan.FULL_SUFFIX)) {
@@ -382,7 +392,7 @@ class ContinuousBackupTest {
                 Twinlog db = connect(cluster)) {
             createTables(db);
             follow(cluster);
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             putForAnHour(db, "guest");
             Version building = db.tables()
                     .startIndexAsync("users", new IndexDefinition("by_v", List.of("v"), true))
@@ -414,7 +424,7 @@ class ContinuousBackupTest {
                 Twinlog db = connect(cluster)) {
             createTables(db);
             follow(cluster);
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             point = putForAnHour(db, "guest");
             await(() -> Files.exists(backup().resolve(".clock")));
             Thread.sleep(5000);
@@ -440,7 +450,7 @@ class ContinuousBackupTest {
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("live"), 1);
                 Twinlog db = connect(cluster)) {
             follow(cluster);
-            awaitBackup(db.reads().version());
+            awaitFirstBackup(db);
             createTables(db);
             awaitBackup(db.reads().version());
             await(() -> new Operator(db).status().join().backupAgeSeconds().containsKey("continuous"));

@@ -18,13 +18,16 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.transactions.state.DiskKeys;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -145,8 +148,11 @@ class DivergenceTest {
     }
 
     private static void addStrayRow(LocalCluster cluster, int tableId) throws RocksDBException {
+        List<ColumnFamilyDescriptor> families = Stream.of("default", "passing")
+                .map(name -> new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.US_ASCII)))
+                .toList();
         try (RocksDB tables = RocksDB.open(
-                        cluster.dataFolder(VICTIM).resolve("tables/current").toString());
+                        cluster.dataFolder(VICTIM).resolve("tables/current").toString(), families, new ArrayList<>());
                 FlushOptions flush = new FlushOptions()) {
             tables.put(DiskKeys.row(tableId, new byte[] {1, 2, 3}), new byte[] {0});
             tables.flush(flush.setWaitForFlush(true));

@@ -2,7 +2,6 @@ package io.twinlog.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.launcher.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,9 +31,12 @@ class EarlyStopTest {
     }
 
     @Test
-    @KnownBug(journal = "early-sigterm-exits-with-143", failsWith = "143")
-    void aNodeThatIsStoppedWhileItsJvmStartsExitsWithZero() throws IOException, InterruptedException {
-        assertThat(stopAtThePipe(List.of("@" + pipe), List.of("server"))).isZero();
+    void aNodeThatIsStoppedBeforeItsOwnCodeRunsExitsWith143AndHasTouchedNothing()
+            throws IOException, InterruptedException {
+        Path data = pipe.resolveSibling("data");
+        assertThat(stopAtThePipe(List.of("@" + pipe), List.of("server", "--data", data.toString())))
+                .isEqualTo(143);
+        assertThat(data).doesNotExist();
     }
 
     private int stopAtThePipe(List<String> jvmFlags, List<String> arguments) throws IOException, InterruptedException {

@@ -7,16 +7,21 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.server.security.Tokens;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 
 /** What the tests of the operator's commands share. */
-final class Fixtures {
+public final class Fixtures {
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private Fixtures() {}
@@ -59,5 +64,17 @@ final class Fixtures {
 
     static List<String> keys(Twinlog db, String table) {
         return db.reads().list(Scan.of(table)).map(row -> row.getString("k")).toList();
+    }
+
+    /** Starts a cluster that asks for credentials, and puts {@code root.token} and {@code root.hash} in the folder. */
+    public static LocalCluster upWithCredentials(Path folder, int nodes) throws IOException {
+        String token = Tokens.generate();
+        Files.writeString(folder.resolve("root.token"), token);
+        Path hash = Files.writeString(folder.resolve("root.hash"), Tokens.hash(token) + "\n");
+        return LocalCluster.up(
+                folder.resolve("cluster"),
+                NodeSpec.onLoopback(nodes).stream()
+                        .map(node -> node.withFlags(List.of("--root-hash", hash.toString(), "--memory", "1g")))
+                        .toList());
     }
 }

@@ -60,16 +60,9 @@ class RevocationTest {
     @BeforeAll
     void start(@TempDir Path temporary) throws IOException {
         folder = temporary;
-        String token = Tokens.generate();
-        Files.writeString(folder.resolve("root.token"), token);
-        Path hash = Files.writeString(folder.resolve("root.hash"), Tokens.hash(token) + "\n");
-        cluster = LocalCluster.up(
-                folder.resolve("cluster"),
-                NodeSpec.onLoopback(3).stream()
-                        .map(node -> node.withFlags(List.of("--root-hash", hash.toString(), "--memory", "1g")))
-                        .toList());
+        cluster = Fixtures.upWithCredentials(folder, 3);
         root = Twinlog.options(cluster.seatAddresses())
-                .token(token)
+                .tokenFile(folder.resolve("root.token"))
                 .timeout(PATIENCE)
                 .connect();
         createTables(root);

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,10 +33,12 @@ class VerifyFailoverTest {
             String first = cluster.awaitLockManager();
             Operator operator = new Operator(
                     db.onNode(cluster.node(first.equals("n1") ? "n2" : "n1").seat()));
-            operator.lockManagerStatus().join();
+            long before = memoryIndex(operator);
 
             CompletableFuture<VerifyReport> report = operator.verify();
-            Thread.sleep(300);
+            // Each slice is an entry.
+            assertThat(Waiting.until(() -> memoryIndex(operator) > before + 20, Duration.ofMinutes(1)))
+                    .isTrue();
             if (killed) {
                 cluster.kill(first);
             } else {
@@ -48,5 +52,9 @@ class VerifyFailoverTest {
                     .extracting(VerifyReport.NodeResult::outcome)
                     .containsExactly(VerifyReport.Outcome.SAME, VerifyReport.Outcome.SAME);
         }
+    }
+
+    private static long memoryIndex(Operator operator) {
+        return operator.lockManagerStatus().join().memoryLog().commitIndex();
     }
 }

@@ -8,6 +8,7 @@ public final class Alarm {
     private final Timing timing;
     private final Runnable task;
     private long ringsAt = Timing.NEVER;
+    private long dueAt;
 
     public Alarm(Driver driver, Timing timing, Runnable task) {
         this.driver = driver;
@@ -15,11 +16,17 @@ public final class Alarm {
         this.task = task;
     }
 
+    /** When it should have rung, the last time that it did. */
+    long dueAt() {
+        return dueAt;
+    }
+
     public void ringBy(long time) {
         if (time < ringsAt) {
             driver.schedule(Math.max(0, time - timing.now()), () -> {
                 if (ringsAt == time) {
                     ringsAt = Timing.NEVER;
+                    dueAt = time;
                     task.run();
                 }
             });

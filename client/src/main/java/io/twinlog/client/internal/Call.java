@@ -141,7 +141,10 @@ public abstract class Call extends Flight {
 
     /** Loads what its answer will need. See {@link io.twinlog.client.port.Warmable}. */
     protected int warmForAnswer() {
-        return bytes + (int) (deadline + sentAt) + (firstSent == null ? 0 : 1);
+        return bytes
+                + (int) (deadline + sentAt)
+                + (firstSent == null ? 0 : 1)
+                + (command instanceof Command.Run ? 1 : 0);
     }
 
     protected final int warmForSending() {
@@ -238,7 +241,9 @@ public abstract class Call extends Flight {
     }
 
     private Command commandFor(Connection to) {
-        if (statement == null || !statement.reused()) {
+        if (command instanceof Command.ReadChanges read) {
+            return read.withCredit(Math.min(read.creditBytes(), to.mostPageBytes()));
+        } else if (statement == null || !statement.reused()) {
             return command;
         }
         Command.ProgramRef program = to.prepare(statement);
@@ -281,7 +286,7 @@ public abstract class Call extends Flight {
                 ? served.identities().lastChange().compareTo(version) > 0
                 : resent && served.revision() > sentUnder.revision();
         ColumnNames names = catalog.namesOf(served);
-        return isLate ? names.ofLateAnswer(version, sentUnder) : names;
+        return isLate ? names.ofLateAnswer(version) : names;
     }
 
     /**

@@ -14,6 +14,7 @@ public final class Catalog {
     private volatile KnownTables current;
     private volatile int protocolVersion;
     private volatile long clusterId;
+    private volatile long siteId;
 
     /** @param mostDroppedColumns past this, the tables that were dropped first are forgotten */
     public Catalog(long mostDroppedColumns) {
@@ -65,8 +66,9 @@ public final class Catalog {
         }
     }
 
-    synchronized void learnCluster(long id, int version) {
+    synchronized void learnCluster(long id, long site, int version) {
         clusterId = id;
+        siteId = site;
         protocolVersion = Math.max(protocolVersion, version);
     }
 
@@ -77,6 +79,10 @@ public final class Catalog {
 
     public long clusterId() {
         return clusterId;
+    }
+
+    public long siteId() {
+        return siteId;
     }
 
     public Schema newest() {

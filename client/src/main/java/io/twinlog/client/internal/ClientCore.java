@@ -3,6 +3,7 @@ package io.twinlog.client.internal;
 import io.twinlog.client.port.Driver;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,6 +53,9 @@ public final class ClientCore {
     private long lastSequence;
     /** No call's deadline is earlier, so calls need no timers of their own. */
     private long earliestDeadline = Timing.NEVER;
+
+    /** When a tick last came late. */
+    private long awakeSince;
 
     private boolean idle = true;
     private volatile boolean closed;
@@ -134,6 +138,7 @@ public final class ClientCore {
         ticker.ringBy(call.deadline + Timing.TICK_BUSY);
         if (call.command instanceof Command.Local) {
             localCalls.submit(call);
+            ticker.ringBy(timing.recent() + Timing.TICK_READING + timing.crowdDelay() / 4);
         } else {
             session.submit(call);
         }
@@ -216,10 +221,13 @@ public final class ClientCore {
         // Looking at it often tells a wall clock that was set back from a suspension that follows.
         var unused = timing.wary();
         long now = timing.now();
+        awakeSince = now - ticker.dueAt() > Timing.TICK_READING ? now : awakeSince;
         boolean busy = false;
         for (Connection connection : nodes.connections()) {
             busy |= tend(connection, now);
         }
+        nodes.connections().forEach(connection -> nodes.releaseIfSure(connection, now));
+        busy |= nodes.lookForPrimary(now);
         locator.tick(now);
         nodes.countStrangers(locator.manager() != null, now);
         if (nodes.abandonIfOutnumbered(now)) {
@@ -237,8 +245,8 @@ public final class ClientCore {
         localCalls.tick();
         transactions.tick(now);
         idle = !(busy || session.waiting() || localCalls.waiting() || locator.searching());
-        long period =
-                locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : idle ? Timing.TICK_IDLE : Timing.TICK_BUSY;
+        long usual = idle ? Timing.TICK_IDLE : localCalls.waiting() ? Timing.TICK_READING : Timing.TICK_BUSY;
+        long period = locator.searchingEagerly(now) ? Timing.TICK_SEARCHING : usual;
         long stretched = now + period + timing.crowdDelay() / 4;
         ticker.ringBy(Math.max(now + period, Math.min(stretched, earliestDeadline)));
     }
@@ -255,9 +263,14 @@ public final class ClientCore {
         } else if (longUnused && !locator.isStandby(connection)) {
             disconnect(connection, null, null);
         } else {
+            if (connection.hasBecomeLate(awakeSince, now) && connection.localCalls > 0) {
+                nodes.onLate(connection, now);
+            }
             if (connection.suspect(now)) {
                 localCalls.onSuspect(connection);
                 watches.onTrouble(connection, false);
+            } else if (connection.isLate() && !isManager) {
+                localCalls.onLate(connection, now);
             }
             if (!longUnused || now - connection.lastHeard() >= Timing.PING_STANDBY + 10 * timing.crowdDelay()) {
                 connection.pingIfDue(now, isManager && session.waiting());
@@ -300,9 +313,21 @@ public final class ClientCore {
         }
     }
 
+    private void leaveSite(Connection toNewSite) {
+        locator.onOtherSite();
+        for (Connection connection : nodes.connections()) {
+            if (connection != toNewSite && connection.welcomed()) {
+                disconnect(connection, "its site is not the primary", null);
+            }
+        }
+        locator.tick(timing.now());
+    }
+
     private void sawEpoch(long seen) {
+        nodes.onEpoch(seen);
         long before = epoch;
-        if (seen > before) {
+        // A standby's epoch is above that of its primary, and no lease or memory row ever lives in it.
+        if (seen > before && !Generations.isStandby(seen)) {
             epoch = seen;
             if (before != 0) {
                 List.copyOf(observers).forEach(observer -> observer.onNewEpoch(seen));
@@ -378,6 +403,8 @@ public final class ClientCore {
                 wake();
             } else if (reply instanceof Reply.AnswerTables tables) {
                 session.onTables(tables);
+            } else if (reply instanceof Reply.DiskCredit credit) {
+                session.onDiskCredit(credit, connection);
             } else if (reply instanceof Reply.Outgrown outgrown) {
                 Call call = connection == locator.manager() ? session.onOutgrown(outgrown) : null;
                 if (call != null) {
@@ -399,11 +426,16 @@ public final class ClientCore {
         private void onConnectionState(Connection connection, Reply reply, long now) {
             if (reply instanceof Reply.Pong pong) {
                 sawEpoch(connection.founded() ? pong.epoch() : 0);
+                nodes.onPong(connection);
                 if (connection == locator.manager()) {
                     session.onPong(pong);
                 }
             } else if (reply instanceof Reply.Welcome welcome) {
+                long siteBefore = nodes.siteId();
                 Reply.Rejected rejection = nodes.onWelcome(connection, welcome);
+                if (siteBefore != 0 && nodes.siteId() != siteBefore) {
+                    leaveSite(connection);
+                }
                 if (rejection != null) {
                     disconnect(connection, rejection.message(), rejection);
                 } else if (locator.isNeedless(connection, now)) {

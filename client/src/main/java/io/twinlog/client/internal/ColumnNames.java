@@ -12,10 +12,9 @@ public final class ColumnNames {
     /**
      * Belongs to an answer that may be older than the schema which came with it.
      *
-     * @param sentUnder the schema that the client knew when it first sent the call
      * @param past the tables that a node has given as they were at that version
      */
-    private record Late(Version version, Schema sentUnder, Schema past) {}
+    private record Late(Version version, Schema past) {}
 
     private final KnownTables history;
     private final Schema schema;
@@ -33,8 +32,8 @@ public final class ColumnNames {
         this.late = late;
     }
 
-    ColumnNames ofLateAnswer(Version version, Schema sentUnder) {
-        return new ColumnNames(history, schema, served, new Late(version, sentUnder, Schema.EMPTY));
+    ColumnNames ofLateAnswer(Version version) {
+        return new ColumnNames(history, schema, served, new Late(version, Schema.EMPTY));
     }
 
     /** Takes tables that are {@linkplain #isInDoubt(int) in doubt}, as a node says that they were at the answer's version. */
@@ -44,7 +43,7 @@ public final class ColumnNames {
         }
         Schema past = Schema.ofOnly(Stream.concat(late.past.tables().stream(), more.tables().stream())
                 .toList());
-        return new ColumnNames(history, schema, served, new Late(late.version, late.sentUnder, past));
+        return new ColumnNames(history, schema, served, new Late(late.version, past));
     }
 
     /** The names of another schema of the same history. */
@@ -94,13 +93,9 @@ public final class ColumnNames {
             return lastKnown(id);
         } else if (!isInDoubt(id)) {
             return Objects.requireNonNullElseGet(late.past.withId(id), () -> lastKnown(id));
-        } else if (served.identities().hasRevisions()) {
-            throw unreadable("their table (id " + id
-                    + ") was changed or dropped while the answer was lost, and no node has told how it was");
         }
-        Table table = lastKnown(id);
-        LateNameGuard.check(table, late.sentUnder, served);
-        return table;
+        throw unreadable("their table (id " + id
+                + ") was changed or dropped while the answer was lost, and no node has told how it was");
     }
 
     private Table lastKnown(int id) {

@@ -4,14 +4,19 @@ import io.twinlog.client.port.Driver;
 import io.twinlog.client.port.Link;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Command.ProgramRef;
+import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.wire.NewInVersion6;
 import io.twinlog.protocol.wire.Wire;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One connection: its hello, its prepared programs, and whether the node at its end is still answering. */
@@ -21,6 +26,8 @@ final class Connection implements Link.Listener {
 
     /** With less time left than this, a call gets a stamp of its own, so that it loses nothing to rounding. */
     private static final long LITTLE_TIME = 20 * Timing.MS;
+
+    private static final long PAGE_BYTES_PER_MS = 64 << 10;
 
     interface Listener {
         void onRoom(Connection connection);
@@ -48,13 +55,16 @@ final class Connection implements Link.Listener {
     long lastUsed;
     /** About how many clients the node has. */
     int clientCount;
+    /** The version of the protocol that the node speaks; zero before its welcome. */
+    int version;
 
+    private final Driver driver;
     private final Timing timing;
     private final Catalog catalog;
     private final Listener listener;
     private final Link link;
     private final IdentityHashMap<Statement, ProgramRef> prepared = new IdentityHashMap<>();
-    /** Nothing follows the hello until the node is known to be of the right cluster. */
+    /** Nothing follows the hello until the node is known to be of the right cluster and site. */
     private final List<Runnable> held = new ArrayList<>();
 
     /** The calls that were held too long. They end last, since that sends others, which may need a program that is still held. */
@@ -73,25 +83,38 @@ final class Connection implements Link.Listener {
     private int preparedSteps;
     private boolean welcomed;
     private boolean founded;
+    private boolean released;
     private long lastHeard;
     private long lastPinged;
     private long lastCalled;
 
-    /** The calls for the lock manager that were sent here, and how many the node allows. One of 0.5.0 sets no limit. */
+    /** The calls for the lock manager that were sent here, and how many the node allows. */
     private long creditUsed;
 
     private long credit = Long.MAX_VALUE;
     private boolean pingUnanswered = true;
     private long leastRoundTrip = Timing.NEVER;
+    private long readingSince;
+
+    /** Whether this client has been running, and has seen that the last ping's answer is late. */
+    private boolean late;
+
+    /**
+     * The node reads its clock for the hello and for each ping, and never unasked. Any other frame shows that it lives,
+     * but may have left before the ping did, and so says nothing of its distance.
+     */
+    private final Queue<Long> readingsAskedAt = new ArrayDeque<>();
 
     Connection(KnownNode node, Driver driver, Timing timing, Catalog catalog, Request.Hello hello, Listener listener) {
         this.node = node;
+        this.driver = driver;
         this.timing = timing;
         this.catalog = catalog;
         this.listener = listener;
         openedAt = timing.now();
         lastUsed = openedAt;
         lastPinged = lastUsed;
+        readingsAskedAt.add(openedAt);
         link = node.isDetour ? driver.detour(node.address, this) : driver.connect(node.address, this);
         link.send(hello);
     }
@@ -100,10 +123,22 @@ final class Connection implements Link.Listener {
         wantsClock |= !welcomed;
         welcomed = true;
         founded = inCluster;
-        held.forEach(Runnable::run);
-        held.clear();
-        expired.forEach(sequence -> listener.onReply(this, Call.tooLate(sequence)));
-        expired.clear();
+    }
+
+    /** Sends what was held, if the node has welcomed this client. */
+    void release() {
+        if (welcomed && !released) {
+            released = true;
+            held.forEach(Runnable::run);
+            held.clear();
+            expired.forEach(sequence -> listener.onReply(this, Call.tooLate(sequence)));
+            expired.clear();
+        }
+    }
+
+    /** Until then no call has left. */
+    boolean released() {
+        return released;
     }
 
     Schema schema() {
@@ -120,7 +155,7 @@ final class Connection implements Link.Listener {
     }
 
     void send(Request request) {
-        if (welcomed) {
+        if (released || (welcomed && request instanceof Request.Ping)) {
             link.send(request);
         } else {
             held.add(() -> link.send(request));
@@ -129,7 +164,14 @@ final class Connection implements Link.Listener {
 
     /** Sends a call that must not begin to run once {@code runBy} has come. One that is held until then is not sent. */
     void call(long sequence, long runBy, long epoch, Request.@Nullable FirstSent firstSent, Command command) {
-        if (welcomed) {
+        Optional<String> tooNew =
+                released && mayBeOld(command instanceof Command.Local) ? NewInVersion6.in(command) : Optional.empty();
+        if (tooNew.isPresent()) {
+            boolean mayPass = catalog.protocolVersion() >= Wire.RELEASE_0_8_VERSION
+                    || schema.history().equals(HistoryId.UNKNOWN);
+            driver.execute(
+                    () -> listener.onReply(this, OldNodes.refuse(sequence, tooNew.get(), node.address, mayPass)));
+        } else if (released) {
             lastCalled = timing.recent();
             creditUsed += command instanceof Command.Local || command instanceof Command.RenewLease ? 0 : 1;
             link.send(new Request.Call(sequence, stampAndTimeoutMs(runBy), epoch, firstSent, command));
@@ -142,6 +184,12 @@ final class Connection implements Link.Listener {
                 }
             });
         }
+    }
+
+    /** Once any node has named version 6, every seat reads it. A local call may also go to a read replica. */
+    private boolean mayBeOld(boolean mayBeReplica) {
+        return version < Wire.RELEASE_0_8_VERSION
+                && (mayBeReplica || catalog.protocolVersion() < Wire.RELEASE_0_8_VERSION);
     }
 
     /** For the one-shot calls that follow. Zero sets no limit. */
@@ -202,7 +250,9 @@ final class Connection implements Link.Listener {
         int id = prepared.size() + 1;
         if (id >= Limits.PREPARED_PROGRAMS_PER_CONNECTION
                 || statement.steps() > Limits.PREPARED_STEPS_PER_CONNECTION - preparedSteps
-                || statement.bytes() > Wire.PREPARED_BYTES_PER_CONNECTION - preparedBytes) {
+                || statement.bytes() > Wire.PREPARED_BYTES_PER_CONNECTION - preparedBytes
+                || (version < Wire.RELEASE_0_8_VERSION
+                        && NewInVersion6.in(statement.program()).isPresent())) {
             return statement.inline();
         }
         program = new ProgramRef(id, null);
@@ -218,18 +268,25 @@ final class Connection implements Link.Listener {
         long always = Timing.PING_ALWAYS + 5 * timing.crowdDelay();
         long quiet = always;
         if (localCalls > 0 || watches > 0) {
-            quiet = (localCalls > 0 ? pauseWhileWaiting() : Timing.PING_WHEN_WATCHING) + timing.crowdDelay() / 2;
+            quiet = timing.crowdDelay() / 2 + (localCalls > 0 ? pauseWhileReading() : Timing.PING_WHEN_WATCHING);
         }
         if (awaitsLockManager) {
             // A crowd is told of a successor unasked, and its pings would be most of that one's work.
             quiet = Math.min(quiet, pauseWhileWaiting() + 2 * timing.crowdDelay());
         }
         boolean due = now - lastHeard >= quiet || now - lastPinged >= always;
-        if (!pingUnanswered && (due || (wantsClock && clock.isKnown()))) {
+        if (due || (wantsClock && clock.isKnown())) {
+            pingNow(now);
+        }
+    }
+
+    void pingNow(long now) {
+        if (!pingUnanswered) {
             wantsClock = false;
             clock.onAsked(now);
             pingUnanswered = true;
             lastPinged = now;
+            readingsAskedAt.add(now);
             send(new Request.Ping());
         }
     }
@@ -237,6 +294,41 @@ final class Connection implements Link.Listener {
     /** It doubles with each pong, so that clients whose calls wait in a queue do not add to the node's load. */
     private long pauseWhileWaiting() {
         return Math.max(Timing.PING_WHEN_WAITING, Math.min(lastPinged - lastCalled, Timing.PING_WHEN_WATCHING));
+    }
+
+    /** It counts from the last frame, but the node has owed nothing before the first of these reads. */
+    private long pauseWhileReading() {
+        long pause = Math.max(node.link.patience() / 2, Math.min(lastPinged - lastCalled, Timing.PING_WHEN_WATCHING));
+        return pause + Math.max(0, readingSince - lastHeard);
+    }
+
+    void countLocalCalls(int change) {
+        readingSince = localCalls == 0 ? timing.recent() : readingSince;
+        localCalls += change;
+    }
+
+    /**
+     * Says so once for each ping.
+     *
+     * @param awakeSince this client's own pauses say nothing about the node
+     */
+    boolean hasBecomeLate(long awakeSince, long now) {
+        boolean becomes = !late
+                && welcomed
+                && pingUnanswered
+                && now - Math.max(lastPinged, awakeSince) > node.link.patience() + timing.crowdDelay();
+        late |= becomes;
+        return becomes;
+    }
+
+    /** Whether a ping is overdue, and the node has said nothing since. */
+    boolean isLate() {
+        return late && pingUnanswered;
+    }
+
+    /** Whether the node is stalled, or has been too lately or too often. */
+    boolean falters(long now) {
+        return late || node.link.falters(now);
     }
 
     long lastHeard() {
@@ -250,6 +342,14 @@ final class Connection implements Link.Listener {
     /** How long the node has owed an answer, beyond what its distance explains. */
     long silence(long now) {
         return pingUnanswered ? lessDistance(now - lastPinged) : 0;
+    }
+
+    /** The largest page of the change log that its distance calls for. Watchers of one size share their reads. */
+    int mostPageBytes() {
+        long bytes = version < Wire.RELEASE_0_8_VERSION || leastRoundTrip == Timing.NEVER
+                ? 0
+                : leastRoundTrip / Timing.MS * PAGE_BYTES_PER_MS;
+        return Integer.highestOneBit((int) Math.min(bytes, Command.ReadChanges.MOST_CREDIT_BYTES));
     }
 
     long lessDistance(long roundTrip) {
@@ -279,11 +379,13 @@ final class Connection implements Link.Listener {
     @Override
     public void onReply(Reply reply) {
         lastHeard = timing.recent();
-        if (pingUnanswered) {
-            pingUnanswered = false;
-            leastRoundTrip = Math.min(leastRoundTrip, timing.now() - lastPinged);
-        }
+        pingUnanswered = false;
+        version = reply instanceof Reply.Welcome welcome ? welcome.version() : version;
         if (reply instanceof Reply.Clock reading) {
+            Long askedAt = readingsAskedAt.poll();
+            if (askedAt != null) {
+                noteRoundTrip(askedAt, timing.now());
+            }
             clock.onReading(reading.nodeMicros(), timing.now());
         } else if (reply instanceof Reply.Credit granted) {
             credit = granted.calls();
@@ -296,6 +398,17 @@ final class Connection implements Link.Listener {
         } else {
             listener.onReply(this, withWholeSchema(reply));
         }
+    }
+
+    /** The hello's includes a handshake, so it is only a first guess. */
+    private void noteRoundTrip(long askedAt, long now) {
+        long nanos = now - askedAt;
+        leastRoundTrip = Math.min(leastRoundTrip, nanos);
+        if (late || !node.link.isKnown() || nanos <= node.link.patience()) {
+            node.link.onAnswer(askedAt, nanos, now);
+        }
+        late &= node.link.isInDoubt();
+        wantsClock |= late;
     }
 
     private Reply withWholeSchema(Reply reply) {

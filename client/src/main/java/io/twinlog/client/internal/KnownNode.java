@@ -1,5 +1,6 @@
 package io.twinlog.client.internal;
 
+import io.twinlog.protocol.LinkHealth;
 import io.twinlog.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ final class KnownNode {
     /** It stands for the lock manager, reached through the node at the address, and lasts for one connection. */
     final boolean isDetour;
 
+    final LinkHealth link = new LinkHealth();
+
     @Nullable
     Connection connection;
     /** Why the last connection ended, until another is welcomed. */
@@ -21,6 +24,9 @@ final class KnownNode {
 
     /** What it called itself in its last welcome, or empty. */
     String name = "";
+    /** Whether it was last found to be at the other site of a pair. It then gets no reads. */
+    boolean isAtOtherSite;
+
     /** When its present problem began. */
     long failingSince;
 

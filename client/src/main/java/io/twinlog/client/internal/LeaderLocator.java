@@ -188,7 +188,10 @@ final class LeaderLocator {
             return nodes.connectIfRested(node, now) != null;
         }
         Connection connection = node.connection;
-        if (connection == manager || !connection.founded() || now < connection.attachAllowedAt) {
+        if (connection == manager
+                || !connection.founded()
+                || now < connection.attachAllowedAt
+                || nodes.isUnsureOfSite(now)) {
             return false;
         }
         connection.attachAttempt = ++attempts;
@@ -242,11 +245,23 @@ final class LeaderLocator {
         }
         if (!detached.leaderAddress().isEmpty()) {
             hint = detached.leaderAddress();
+            if (!hint.equals(named) || namedAt < searchingSince) {
+                // One that has only just been elected has had no chance to be reached.
+                postponeDetour(now);
+            }
             named = hint;
             namedAt = now;
             followHint(now);
         }
         tick(now);
+    }
+
+    /** Each site counts its registrations by itself. */
+    void onOtherSite() {
+        bestRegistration = 0;
+        manager = null;
+        hint = named = "";
+        searchingSince = Timing.NEVER;
     }
 
     void onClosed(Connection connection, long now) {

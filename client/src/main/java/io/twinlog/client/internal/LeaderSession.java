@@ -2,6 +2,7 @@ package io.twinlog.client.internal;
 
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
@@ -35,6 +36,9 @@ final class LeaderSession {
     private final BiConsumer<Call, Reply.Failed> onRefused;
     private final UnsentCalls unsent = new UnsentCalls();
     private final SentCalls inFlight = new SentCalls();
+    private final DiskLane diskLane = new DiskLane(MOST_CALLS, WINDOW_BYTES);
+    private Reply.DiskCredit diskCredit = Reply.DiskCredit.UNLIMITED;
+    private @Nullable Connection diskCreditFrom;
     private final LoadShedder shedder = new LoadShedder();
 
     /** How long the last call took that was answered in order, and its number. */
@@ -104,7 +108,14 @@ final class LeaderSession {
 
     void sendWhatFits() {
         Connection manager = locator.manager();
-        for (Call call = unsent.first(); manager != null && call != null; call = unsent.first()) {
+        while (manager != null) {
+            boolean diskHasRoom =
+                    diskLane.hasRoom(manager.equals(diskCreditFrom) ? diskCredit : Reply.DiskCredit.UNLIMITED);
+            unsent.noteDiskRoom(diskHasRoom);
+            Call call = unsent.first();
+            if (call == null) {
+                return;
+            }
             long now = timing.recent();
             // What is kept back from a silent lock manager can still be refused cleanly, or sent to the next.
             if (manager.suspect(now) && !call.isRenewal()) {
@@ -112,8 +123,15 @@ final class LeaderSession {
             } else if (isTooLate(call, now)) {
                 unsent.removeFirst();
                 call.drop();
+            } else if (call.epoch != 0 && isOfEndedEpoch(call)) {
+                unsent.removeFirst();
+                long epoch = session().epoch();
+                String why = "the request is for epoch " + call.epoch + ", but the epoch is " + epoch;
+                call.failed(new Reply.Failed(0, epoch, ErrorCode.WRONG_EPOCH, why));
             } else if (!fits(call, manager)) {
                 return;
+            } else if (!diskHasRoom && DiskLane.isFor(call, catalog.newest())) {
+                unsent.holdFirstForDisk();
             } else if (call.wanted.getAsBoolean()) {
                 unsent.removeFirst();
                 send(call, manager, now);
@@ -124,13 +142,19 @@ final class LeaderSession {
         }
     }
 
+    /** Such calls pile up during a reset. Sent to be refused, they would keep the new lock manager from all that it can run. */
+    private boolean isOfEndedEpoch(Call call) {
+        long epoch = session().epoch();
+        return call.epoch < epoch && call.command instanceof Command.Run && !Generations.isStandby(epoch);
+    }
+
     /** A part that holds locks is sent even if it can only be refused, since that ends its transaction. */
     private boolean isTooLate(Call call, long now) {
         if (call.holdsLocks()) {
             return now >= call.deadline;
         }
         boolean late = now >= call.runBy();
-        return call.isRenewal() ? late : shedder.sheds(call, late || call.isHopeless(lastFlight, now), unsent.size());
+        return call.isRenewal() ? late : shedder.sheds(call, late || call.isHopeless(lastFlight, now));
     }
 
     private boolean fits(Call call, Connection manager) {
@@ -153,6 +177,9 @@ final class LeaderSession {
         call.sentUnder = catalog.newest();
         call.sentAt = now;
         unsent.onSent(call);
+        if (DiskLane.isFor(call, call.sentUnder)) {
+            diskLane.onSent(call);
+        }
         inFlight.add(call);
         bytesInFlight += call.bytes;
     }
@@ -171,7 +198,7 @@ final class LeaderSession {
                         call.onLost(Objects.requireNonNull(call.firstSent).diskPosition()));
         takeInFlight(call -> !call.hasEffect && !call.wanted.getAsBoolean())
                 .forEach(call -> call.abandon(true, UNWANTED));
-        List<Call> harmless = takeInFlight(call -> !call.hasEffect);
+        List<Call> harmless = takeInFlight(call -> !call.hasEffect || wasSentOnlyToAStandby(call));
         bytesSentAgain = bytesInFlight;
         sentAgainThrough = lastSequence;
         inFlight.matching(call -> true).forEach(call -> askAbout(call, manager));
@@ -186,6 +213,13 @@ final class LeaderSession {
         sendWhatFits();
     }
 
+    /** A standby runs no write but those for its own role. */
+    private static boolean wasSentOnlyToAStandby(Call call) {
+        return Generations.isStandby(
+                        Objects.requireNonNull(call.firstSent).session().epoch())
+                && !(call.command instanceof Command.Site);
+    }
+
     void tick(long now) {
         Connection manager = locator.manager();
         if (manager != null && manager.suspect(now)) {
@@ -194,6 +228,15 @@ final class LeaderSession {
         unsent.tick();
         sendWhatFits();
         confirmIfDue(now);
+    }
+
+    /** The first comes just before the connection becomes the lock manager's. */
+    void onDiskCredit(Reply.DiskCredit credit, Connection from) {
+        if (locator.manager() == null || from.equals(locator.manager())) {
+            diskCredit = credit;
+            diskCreditFrom = from;
+            sendWhatFits();
+        }
     }
 
     void onPong(Reply.Pong pong) {
@@ -332,6 +375,9 @@ final class LeaderSession {
 
     private @Nullable Call remove(long sequence) {
         Call call = inFlight.remove(sequence);
+        if (call != null) {
+            diskLane.onEnded(call);
+        }
         int bytes = call == null ? 0 : call.bytes;
         bytesInFlight -= bytes;
         bytesSentAgain -= sequence <= sentAgainThrough ? bytes : 0;

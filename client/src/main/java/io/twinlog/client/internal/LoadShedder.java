@@ -2,13 +2,20 @@ package io.twinlog.client.internal;
 
 /**
  * Says which of the calls or transactions in a queue are refused unsent. One that would be answered too late always is. Once the queue has proved
- * too long to serve, so are those that much newer ones wait behind, until it is empty. Otherwise every call would take
+ * too long, by that or by the time that a growing one takes, so are those that much newer ones wait behind, until it is empty. Otherwise every call would take
  * nearly its whole timeout, for long after the overload had ended. See journal/fair-shares.md.
  */
 final class LoadShedder {
     private static final long SECOND = 1000 * Timing.MS;
 
-    private static final int SECONDS_FOR_A_FORECAST = 3;
+    /** A queue that has grown for so long is no burst. */
+    private static final int SECONDS_OF_AN_OVERLOAD = 3;
+
+    /** In an overload, no call waits for more than one such part of its timeout. */
+    private static final int PARTS_OF_TIMEOUT = 20;
+
+    /** Callers that wait for their answers keep a queue level but for one such part, however long it is. */
+    private static final int PARTS_OF_RATE = 16;
 
     /** A burst that was made within this time is left whole, since nothing else needs the node. */
     private static final long KEPT_SPAN = 250 * Timing.MS;
@@ -24,7 +31,6 @@ final class LoadShedder {
     private long secondBegan;
     private long joinedInSecond;
     private long servedInSecond;
-    private long mostServedInASecond;
 
     /** For how many seconds in a row more have joined than were served. An outage does not count. */
     private int overloadedSeconds;
@@ -37,8 +43,9 @@ final class LoadShedder {
     void onJoined(Flight call) {
         lastJoinedAt = call.joinedAt;
         if (lastJoinedAt - secondBegan >= SECOND) {
-            mostServedInASecond = Math.max(mostServedInASecond, servedInSecond * SECOND / (lastJoinedAt - secondBegan));
-            overloadedSeconds = servedInSecond > 0 && joinedInSecond > servedInSecond ? overloadedSeconds + 1 : 0;
+            boolean hasGrown = joinedInSecond > servedInSecond + servedInSecond / PARTS_OF_RATE;
+            boolean followsOn = lastJoinedAt - secondBegan < 2 * SECOND;
+            overloadedSeconds = servedInSecond > 0 && hasGrown && followsOn ? overloadedSeconds + 1 : 0;
             secondBegan = lastJoinedAt;
             servedInSecond = joinedInSecond = 0;
         }
@@ -60,14 +67,12 @@ final class LoadShedder {
         }
     }
 
-    /** @param queued how many calls wait, of which this is the first */
-    boolean sheds(Flight first, boolean late, int queued) {
-        if (lastJoinedAt - first.joinedAt <= KEPT_SPAN) {
+    boolean sheds(Flight first, boolean late) {
+        long waited = lastJoinedAt - first.joinedAt;
+        if (waited <= KEPT_SPAN) {
             return late;
         }
-        if (late
-                || (overloadedSeconds >= SECONDS_FOR_A_FORECAST
-                        && queued > mostServedInASecond * (first.timeout / (double) SECOND))) {
+        if (late || (overloadedSeconds >= SECONDS_OF_AN_OVERLOAD && waited > first.timeout / PARTS_OF_TIMEOUT)) {
             onOverflow(first);
         }
         return late || first.timeout <= overloadedTimeout;

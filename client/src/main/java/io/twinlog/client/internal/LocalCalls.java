@@ -5,7 +5,8 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
+import io.twinlog.protocol.program.Step;
+import io.twinlog.protocol.wire.NewInVersion6;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,7 +148,7 @@ final class LocalCalls {
     }
 
     private static void countInFlight(Call call, int change) {
-        connectionOf(call).localCalls += change;
+        connectionOf(call).countLocalCalls(change);
         if (call.window != null) {
             call.window.addInFlight(change);
         }
@@ -156,9 +157,7 @@ final class LocalCalls {
     private @Nullable Connection sharedReader(long now) {
         Connection manager = locator.manager();
         KnownNode successor = locator.likelySuccessor();
-        boolean shares = manager != null
-                && catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION
-                && share.isSmallWithAnother(manager.clientCount, now);
+        boolean shares = manager != null && share.isSmallWithAnother(manager.clientCount, now);
         return shares && successor != null ? nodes.readerIfAllowed(successor, now) : null;
     }
 
@@ -255,7 +254,8 @@ final class LocalCalls {
                 sent.namesForgottenAt = Math.min(sent.namesForgottenAt, timing.recent());
             }
             goElsewhere(sent, failed);
-        } else if (code == ErrorCode.INCOMPATIBLE && catalog.protocolVersion() >= Wire.RELEASE_0_6_VERSION) {
+        } else if (code == ErrorCode.INCOMPATIBLE
+                && NewInVersion6.in(sent.command).isEmpty()) {
             goElsewhere(sent, unavailable("the node has yet to learn the cluster's feature level"));
         } else if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.TIMED_OUT) {
             connectionOf(sent).doubtClock();
@@ -286,10 +286,29 @@ final class LocalCalls {
         }
     }
 
+    /** Current look-ups cost little, so they go to the lock manager long before their node is suspect. Its ping may be late for a scan. */
+    void onLate(Connection connection, long now) {
+        Connection manager = locator.manager();
+        if (manager != null && connection.localCalls > 0 && manager.isWell(now) && !manager.falters(now)) {
+            for (Call sent : take(each -> each.connection == connection && canMove(each) && isCurrentLookUp(each))) {
+                onLost(sent, connection.node.address + " is late");
+            }
+        }
+    }
+
+    private static boolean isCurrentLookUp(Call call) {
+        Statement statement = call.statement();
+        return call.command instanceof Command.Read read
+                && !read.stale()
+                && statement != null
+                && statement.program().allSteps().stream()
+                        .allMatch(step -> step instanceof Step.Row || !(step instanceof Step.OnTable));
+    }
+
     void onClosed(Connection connection, String problem, Reply.@Nullable Rejected rejection) {
         String why = connection.node.address + ": " + problem;
         for (Call sent : take(each -> each.connection == connection)) {
-            if (connection.welcomed() && sent.hasEffect) {
+            if (connection.released() && sent.hasEffect) {
                 sent.abandon(true, why);
             } else if (rejection != null && sent.node != null) {
                 sent.fail(rejection.code(), why);
@@ -303,7 +322,7 @@ final class LocalCalls {
     }
 
     private void onLost(Call sent, String why) {
-        if (sent.command instanceof Command.Read && connectionOf(sent).welcomed()) {
+        if (sent.command instanceof Command.Read && connectionOf(sent).released()) {
             sent.onLost(Request.FirstSent.LOST_READ);
         }
         goElsewhere(sent, unavailable(why));
@@ -314,9 +333,9 @@ final class LocalCalls {
             if (sent.window != null) {
                 sent.window.shrink();
             }
-            boolean hasLeft = connectionOf(sent).welcomed();
-            String asked = connectionOf(sent).node.address + (hasLeft ? "" : ": " + Connection.NO_WELCOME);
-            sent.abandon(hasLeft, why + " (asked " + asked + ")");
+            Connection connection = connectionOf(sent);
+            String asked = connection.node.address + (connection.welcomed() ? "" : ": " + Connection.NO_WELCOME);
+            sent.abandon(connection.released(), why + " (asked " + asked + ")");
         }
         for (ReadQueue queue : List.copyOf(queues.values())) {
             queue.take(which).forEach(call -> call.abandon(false, why));

@@ -51,6 +51,7 @@ final class MovedNames {
                     || in(scan.to())
                     || in(scan.after())
                     || in(scan.selection().startsWith())
+                    || scan.selection().columns().stream().anyMatch(names::contains)
                     || in(scan.selection().where());
         } else if (step instanceof Step.Count count) {
             return in(count.scan());

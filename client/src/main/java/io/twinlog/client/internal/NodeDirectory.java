@@ -26,12 +26,14 @@ final class NodeDirectory {
     private final Catalog catalog;
     private final Connection.Listener listener;
     private final Map<String, KnownNode> byAddress = new LinkedHashMap<>();
-    private final List<KnownNode> preferredReaders = new ArrayList<>();
+    private final ReaderOrder readers;
+    private final List<KnownNode> preferredReaders;
     private final List<String> readFrom;
     private final long orderSeed;
     private final List<KnownNode> detours = new ArrayList<>();
     private volatile List<String> seats = List.of();
     private long clusterId;
+    private final SiteChoice site = new SiteChoice();
     /** Whether that cluster has served this client, which can then never turn to another. */
     private boolean bound;
     /** A cluster that was given up before that, and whose nodes are passed over for a while. */
@@ -42,6 +44,9 @@ final class NodeDirectory {
     private long outnumberedSince = Timing.NEVER;
 
     private long doubtedUntil = Timing.NEVER;
+
+    /** Whether the cluster that answered first is blank, and another address has led to a site of a pair. */
+    private boolean yieldsToPair;
 
     /** The refusal of one of those, once that has lasted. */
     private Reply.@Nullable Rejected supplanted;
@@ -59,10 +64,11 @@ final class NodeDirectory {
         // Otherwise all the readers of a node that fails would go to the same next one.
         shuffle(given.subList(1, given.size()));
         readFrom = settings.readFrom();
-        for (String address : settings.readFrom()) {
-            preferredReaders.add(byAddress.computeIfAbsent(address, unused -> new KnownNode(address, true)));
-        }
-        preferredReaders.addAll(given);
+        List<KnownNode> named = readFrom.stream()
+                .map(address -> byAddress.computeIfAbsent(address, unused -> new KnownNode(address, true)))
+                .toList();
+        readers = new ReaderOrder(named, given);
+        preferredReaders = readers.bestFirst();
     }
 
     /** The order differs between clients, and stays the same for one. */
@@ -95,7 +101,9 @@ final class NodeDirectory {
 
     Connection connect(KnownNode node) {
         if (node.connection == null) {
-            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, clusterId, token.get());
+            // A site that has just started may not know yet which id it shares, so its welcome is judged here.
+            long expected = site.isPaired() || mayBeNextStandby() ? 0 : clusterId;
+            Request.Hello hello = new Request.Hello(Wire.LOWEST_VERSION, Wire.HIGHEST_VERSION, expected, token.get());
             node.connection = new Connection(node, driver, timing, catalog, hello, listener);
         }
         return node.connection;
@@ -126,6 +134,20 @@ final class NodeDirectory {
     Connection reader(long now, Tried tried) {
         Connection preferred = firstWell(preferredReaders, now, tried);
         return preferred != null ? preferred : firstWell(byAddress.values(), now, tried);
+    }
+
+    /** The node has left reads waiting, and a ping too. */
+    void onLate(Connection connection, long now) {
+        for (KnownNode contender : readers.onLate(connection.node)) {
+            Connection other = connectIfRested(contender, now);
+            if (other != null && other.welcomed()) {
+                other.pingNow(now);
+            }
+        }
+    }
+
+    void onPong(Connection connection) {
+        readers.onSignOfLife(connection.node);
     }
 
     /** The same for a watch. Unless it was asked for, the lock manager is the last of the given nodes, or of the others. */
@@ -159,33 +181,38 @@ final class NodeDirectory {
     @Nullable
     Connection readerIfAllowed(KnownNode node, long now) {
         Connection connection = readFrom.isEmpty() && node.given ? ifWell(node, now) : null;
-        return connection != null && connection.founded() ? connection : null;
+        return connection != null && connection.founded() && !connection.falters(now) ? connection : null;
     }
 
     /** The next best reader, once that has welcomed this client. Until then, the given one. */
     Connection readerBesides(Connection busy, long now) {
         for (KnownNode node : preferredReaders) {
             Connection other = node == busy.node ? null : ifWell(node, now);
-            if (other != null) {
+            if (other != null && !other.falters(now)) {
                 return other.founded() ? other : busy;
             }
         }
         return busy;
     }
 
-    /** A node that has failed gets no reads until it has welcomed a new connection, which is started here. */
+    /**
+     * A node that has failed gets no reads until it has welcomed a new connection, which is started here. One that falters gets
+     * them only if all do.
+     */
     private @Nullable Connection firstWell(Iterable<KnownNode> candidates, long now, Tried tried) {
+        Connection faltering = null;
         for (KnownNode node : candidates) {
             Connection connection = tried.has(node) ? null : ifWell(node, now);
-            if (connection != null) {
+            if (connection != null && !connection.falters(now)) {
                 return connection;
             }
+            faltering = faltering == null ? connection : faltering;
         }
-        return null;
+        return faltering;
     }
 
     private @Nullable Connection ifWell(KnownNode node, long now) {
-        Connection connection = now < node.avoidForReadsUntil ? null : connectIfRested(node, now);
+        Connection connection = now < node.avoidForReadsUntil || node.isAtOtherSite ? null : connectIfRested(node, now);
         return connection != null && node.problem == null && !connection.suspect(now) ? connection : null;
     }
 
@@ -195,8 +222,14 @@ final class NodeDirectory {
             return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it speaks protocol version " + welcome.version());
         }
         boolean founded = welcome.clusterId() != 0;
-        if (founded && clusterId != 0 && welcome.clusterId() != clusterId) {
+        boolean isElsewhere = founded && site.isElsewhere(welcome);
+        if (isElsewhere && welcome.clusterId() != clusterId) {
+            yieldsToPair |= mayBeNextStandby() && SiteChoice.isPaired(welcome);
             return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
+        }
+        connection.node.isAtOtherSite = isElsewhere && !site.isOutrankedBy(welcome);
+        if (connection.node.isAtOtherSite) {
+            return new Reply.Rejected(ErrorCode.UNAVAILABLE, "it is at the other site, which is not the primary");
         }
         if (founded && welcome.clusterId() == abandonedId && timing.now() - abandonedAt < Timing.SUPPLANTED) {
             return new Reply.Rejected(ErrorCode.UNAVAILABLE, "most of its seats belong to another cluster");
@@ -208,15 +241,82 @@ final class NodeDirectory {
         connection.node.rejection = null;
         connection.node.problem = founded ? null : "it has not yet founded or joined a cluster";
         if (founded) {
-            clusterId = welcome.clusterId();
-            catalog.learnCluster(clusterId, welcome.version());
+            readers.onSignOfLife(connection.node);
+            if (isElsewhere) {
+                leaveSite(connection.node);
+            }
+            clusterId = clusterId == 0 || SiteChoice.isPaired(welcome) ? welcome.clusterId() : clusterId;
+            site.onWelcome(welcome);
+            catalog.learnCluster(clusterId, site.id(), welcome.version());
         }
         if (founded || clusterId == 0) {
             seats = welcome.seatAddresses();
             seats.forEach(this::at);
         }
         connection.welcome(founded);
+        releaseIfSure(connection, timing.now());
         return null;
+    }
+
+    /** Any answer binds the client to its site, so no call may leave before that is chosen. */
+    void releaseIfSure(Connection connection, long now) {
+        if (!isUnsureOfSite(now)) {
+            connection.release();
+        }
+    }
+
+    /** The caller of {@link #onWelcome} must then drop the connections to the old site. */
+    private void leaveSite(KnownNode atNewSite) {
+        if (!site.hasMetPrimary()) {
+            // A standby's epochs are above its primary's.
+            catalog.clear();
+        }
+        for (KnownNode node : byAddress.values()) {
+            node.isAtOtherSite = node != atNewSite && seats.contains(node.address);
+            node.reconnectAt = 0;
+        }
+    }
+
+    long siteId() {
+        return site.id();
+    }
+
+    /** Takes an epoch that a node of the present site has told of. */
+    void onEpoch(long epoch) {
+        if (site.onEpoch(epoch)) {
+            possiblyElsewhere().forEach(node -> node.failingSince = node.reconnectAt = timing.now());
+        }
+    }
+
+    private List<KnownNode> possiblyElsewhere() {
+        return all().stream()
+                .filter(node -> node.given && !seats.contains(node.address))
+                .toList();
+    }
+
+    /** While its site is not the primary, it keeps asking the other addresses that it was given. */
+    boolean lookForPrimary(long now) {
+        List<KnownNode> others = site.isStandby() || isUnsureOfSite(now) ? possiblyElsewhere() : List.of();
+        others.forEach(node -> connectIfRested(node, now));
+        return !others.isEmpty();
+    }
+
+    /** A lost site is rebuilt as an empty cluster, at addresses that every client has. */
+    private boolean mayBeNextStandby() {
+        return !bound && site.isBlank();
+    }
+
+    /** Whether the site that answered first may have been replaced by one that has yet to answer. That is doubted only briefly. */
+    boolean isUnsureOfSite(long now) {
+        if (bound || !(site.isPaired() || site.isBlank())) {
+            return false;
+        } else if (yieldsToPair) {
+            return true;
+        }
+        doubtedUntil = Math.min(doubtedUntil, now + LONGEST_DOUBT);
+        return now < doubtedUntil
+                && possiblyElsewhere().stream().anyMatch(NodeDirectory::isUnheard)
+                && all().stream().noneMatch(node -> node.isAtOtherSite);
     }
 
     /** Nodes can swap IP addresses before their names follow. An address that is no seat's may stand for any node. */
@@ -291,18 +391,20 @@ final class NodeDirectory {
     }
 
     /**
-     * The first welcome may have come from a seat that a restore left behind. If so, this starts again from the addresses that
+     * The first welcome may have come from a seat that a restore left behind, or from a blank cluster beside a pair. If so, this starts again from the addresses that
      * the application gave, and returns true. The caller must then drop its connections, and all that they told it.
      */
     boolean abandonIfOutnumbered(long now) {
-        if (bound
-                || outnumberedSince == Timing.NEVER
-                || byAddress.values().stream().noneMatch(node -> node.given && isStranger(node))) {
+        boolean isOutnumbered = outnumberedSince != Timing.NEVER
+                && byAddress.values().stream().anyMatch(node -> node.given && isStranger(node));
+        if (bound || !(isOutnumbered || yieldsToPair)) {
             return false;
         }
         abandonedId = clusterId;
         abandonedAt = now;
         clusterId = 0;
+        site.forget();
+        yieldsToPair = false;
         seats = List.of();
         outnumberedSince = Timing.NEVER;
         supplanted = null;

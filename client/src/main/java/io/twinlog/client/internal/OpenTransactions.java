@@ -199,7 +199,7 @@ public final class OpenTransactions {
             }
             for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
                 boolean overloaded = now - first.joinedAt > first.timeout / 2;
-                if (!closed && shedder.sheds(first, window.isHopeless(first, now), waiting.size())) {
+                if (!closed && shedder.sheds(first, window.isHopeless(first, now))) {
                     late.add(waiting.removeFirst());
                 } else if (begins(overloaded ? waiting.getLast() : first, begun.size(), now)) {
                     begun.add(overloaded ? waiting.removeLast() : waiting.removeFirst());

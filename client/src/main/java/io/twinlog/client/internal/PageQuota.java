@@ -2,7 +2,7 @@ package io.twinlog.client.internal;
 
 import java.util.Optional;
 
-/** Charges pages of the change log to a {@link ChangeQuota}. Any thread may use it. */
+/** Charges pages of the change log or of present rows, and changes that are held back, to a {@link ChangeQuota}. Any thread may use it. */
 public final class PageQuota {
     private final ChangeQuota quota;
 
@@ -16,8 +16,17 @@ public final class PageQuota {
     }
 
     /** Takes room for a page if there is any, and returns what gives it back. */
-    public synchronized Optional<Runnable> hold(long bytes) {
-        if (bytes != 0 && !quota.hasRoom(0, bytes)) {
+    public Optional<Runnable> hold(long bytes) {
+        return hold(0, bytes);
+    }
+
+    /** The same for changes that wait for others, and so must leave room for those. */
+    public Optional<Runnable> holdIfPlenty(long bytes) {
+        return hold(1, bytes);
+    }
+
+    private synchronized Optional<Runnable> hold(long held, long bytes) {
+        if (bytes != 0 && !quota.hasRoom(held, bytes)) {
             return Optional.empty();
         }
         Optional<Runnable> release = Optional.of(() -> quota.add(-bytes));

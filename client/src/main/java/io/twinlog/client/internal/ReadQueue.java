@@ -52,7 +52,7 @@ final class ReadQueue {
     @Nullable
     Call firstInTime(long now) {
         for (Call first = unsent.peek(); first != null; first = unsent.peek()) {
-            if (!shedder.sheds(first, now >= first.runBy() || first.isHopeless(lastFlight, now), unsent.size())) {
+            if (!shedder.sheds(first, now >= first.runBy() || first.isHopeless(lastFlight, now))) {
                 return first;
             }
             unsent.remove().drop();

@@ -77,10 +77,7 @@ final class SentCalls {
         if (sequence < start) {
             return passed.isEmpty() ? null : passed.remove(sequence);
         }
-        if (sequence >= warmedUntil) {
-            warmFrom(sequence);
-        }
-        Call call = sequence < end ? ring[slot(sequence)] : null;
+        Call call = get(sequence);
         if (call != null) {
             ring[slot(sequence)] = null;
             inRing--;
@@ -95,6 +92,8 @@ final class SentCalls {
     Call get(long sequence) {
         if (sequence < start) {
             return passed.isEmpty() ? null : passed.get(sequence);
+        } else if (sequence >= warmedUntil && sequence < end) {
+            warmFrom(sequence);
         }
         return sequence < end ? ring[slot(sequence)] : null;
     }

@@ -1,6 +1,8 @@
 package io.twinlog.client.internal;
 
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.ProgramEncoder;
@@ -16,7 +18,6 @@ public final class Statement {
     /** The steps after its last check, by their numbers. Only they have results. */
     private final List<Step> answering;
 
-    private final ProgramEncoder.Needs needs;
     private final int bytes;
     private final int steps;
     private final boolean mayWrite;
@@ -25,6 +26,11 @@ public final class Statement {
 
     /** Made on first use. Threads may race to do it, and get equal strings. */
     private @Nullable String kind;
+
+    private record Judged(Schema schema, boolean mayWriteDisk) {}
+
+    /** Likewise. */
+    private @Nullable Judged judged;
 
     /** Throws a {@link io.twinlog.protocol.Failure} past a limit. A reused one is prepared on each connection. */
     public Statement(Program program, boolean reused) {
@@ -36,8 +42,7 @@ public final class Statement {
         this.hasHandles = hasHandles;
         this.program = program;
         this.inline = new Command.ProgramRef(0, program);
-        this.needs = ProgramEncoder.needsOf(program);
-        this.bytes = needs.bytes();
+        this.bytes = ProgramEncoder.sizeOf(program);
         List<Step> all = program.allSteps();
         int first = all.size();
         while (first > 0 && !(all.get(first - 1) instanceof Step.Check)) {
@@ -63,6 +68,27 @@ public final class Statement {
         return kind;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A schema is never changed in place.
+    boolean mayWriteDisk(Schema schema) {
+        if (!mayWrite) {
+            return false;
+        }
+        Judged known = judged;
+        if (known == null || known.schema != schema) {
+            boolean mayWriteDisk = false;
+            for (Step step : program.allSteps()) {
+                mayWriteDisk |= step instanceof Step.OnTable write
+                        && write.writes()
+                        && schema.find(write.table())
+                                .filter(table -> table.definition().storage() == Storage.DISK)
+                                .isPresent();
+            }
+            known = new Judged(schema, mayWriteDisk);
+            judged = known;
+        }
+        return known.mayWriteDisk;
+    }
+
     public Program program() {
         return program;
     }
@@ -83,11 +109,6 @@ public final class Statement {
 
     public int bytes() {
         return bytes;
-    }
-
-    /** The lowest that has all of its program. */
-    public int protocolVersion() {
-        return needs.version();
     }
 
     public boolean mayWrite() {

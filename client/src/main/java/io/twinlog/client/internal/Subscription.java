@@ -20,6 +20,9 @@ public final class Subscription {
         /** A node that had got so far has taken the watch. */
         default void onAccepted(HistoryPosition published) {}
 
+        /** The listener has been given every change of the disk commits up to there. */
+        default void onCurrent(HistoryPosition published) {}
+
         /** The changes count as unread until {@code finished} runs, on any thread. */
         void onChanges(Reply.Changes changes, Schema names, Decoding shared, Runnable finished);
 
@@ -37,6 +40,11 @@ public final class Subscription {
         /** Changes up to this version were missed, and the stream goes on after it. */
         void onGap(Version resumesAfter);
 
+        /** A gap that nothing can fill, since the watch's version is too old to say which table it means. It stands for resets too. */
+        default void onUnrecorded(Version resumesAfter) {
+            onGap(resumesAfter);
+        }
+
         /** Comes just before the end, if the version of the drop is known. */
         default void onDropped(Version at) {}
 
@@ -46,6 +54,8 @@ public final class Subscription {
 
     final String table;
     final List<Value> prefix;
+    /** As in {@link io.twinlog.protocol.Command.Watch}. */
+    boolean lastIsStart;
     /** The deadline is for the first start only. */
     final Call.Terms terms;
 
@@ -116,6 +126,12 @@ public final class Subscription {
         this.after = after;
         this.terms = terms;
         this.listener = listener;
+    }
+
+    /** Call this before it starts. */
+    public Subscription withLastAsStart(boolean value) {
+        lastIsStart = value;
+        return this;
     }
 
     /** May be called on any thread. */

@@ -8,6 +8,7 @@ public final class Timing {
     static final long NEVER = Long.MAX_VALUE;
 
     static final long TICK_SEARCHING = 10 * MS;
+    static final long TICK_READING = 10 * MS;
     static final long TICK_BUSY = 25 * MS;
     static final long TICK_IDLE = 250 * MS;
 

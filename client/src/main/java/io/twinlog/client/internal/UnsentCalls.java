@@ -42,6 +42,11 @@ final class UnsentCalls {
 
     private final Queue<Call> fresh = new ArrayDeque<>();
     private final Map<String, Ration> rations = new LinkedHashMap<>();
+
+    /** Those whose turn came while the {@link DiskLane} was full. */
+    private final Queue<Call> awaitingDisk = new PriorityQueue<>(Comparator.comparingLong(call -> call.place));
+
+    private boolean diskHasRoom = true;
     private long lastPlace;
     private int size;
 
@@ -81,6 +86,9 @@ final class UnsentCalls {
             ration = new Ration();
             Predicate<Call> alike = call -> call.place > 0 && call.kind().equals(like.kind());
             ration.refused.addAll(LeaderSession.take(ahead, alike));
+            ration.fresh.addAll(LeaderSession.take(awaitingDisk, alike).stream()
+                    .sorted(Comparator.comparingLong(call -> call.place))
+                    .toList());
             ration.fresh.addAll(LeaderSession.take(fresh, alike));
             rations.put(like.kind(), ration);
         }
@@ -108,7 +116,16 @@ final class UnsentCalls {
     }
 
     boolean isEmpty() {
-        return ahead.isEmpty() && fresh.isEmpty() && rations.isEmpty();
+        return ahead.isEmpty() && fresh.isEmpty() && rations.isEmpty() && awaitingDisk.isEmpty();
+    }
+
+    void noteDiskRoom(boolean hasRoom) {
+        diskHasRoom = hasRoom;
+    }
+
+    /** Lets the others pass the first, until the disk has room. */
+    void holdFirstForDisk() {
+        awaitingDisk.add(front().remove());
     }
 
     /** The oldest that may be sent. */
@@ -124,6 +141,11 @@ final class UnsentCalls {
 
     private Queue<Call> front() {
         Queue<Call> best = ahead.isEmpty() ? fresh : ahead;
+        if (diskHasRoom
+                && !awaitingDisk.isEmpty()
+                && (best.isEmpty() || awaitingDisk.element().place < best.element().place)) {
+            best = awaitingDisk;
+        }
         if (!rations.isEmpty()) {
             for (Ration ration : rations.values()) {
                 Call next = ration.calls > 0 ? ration.front().peek() : null;
@@ -138,6 +160,7 @@ final class UnsentCalls {
     List<Call> take(Predicate<Call> which) {
         List<Call> taken = LeaderSession.take(ahead, which);
         taken.addAll(LeaderSession.take(fresh, which));
+        taken.addAll(LeaderSession.take(awaitingDisk, which));
         for (Ration ration : rations.values()) {
             taken.addAll(LeaderSession.take(ration.refused, which));
             taken.addAll(LeaderSession.take(ration.fresh, which));

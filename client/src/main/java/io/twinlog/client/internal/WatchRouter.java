@@ -6,7 +6,6 @@ import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
-import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
 import io.twinlog.protocol.wire.ReplyCodec;
@@ -127,7 +126,7 @@ public final class WatchRouter {
             watch.sequence = sequences.getAsLong();
             bySequence.put(watch.sequence, watch);
             connection.watches++;
-            Command command = new Command.Watch(watch.table, watch.prefix, watch.after);
+            Command command = new Command.Watch(watch.table, watch.prefix, watch.after, watch.lastIsStart);
             long epoch = watch.started ? 0 : watch.terms.epoch();
             connection.call(watch.sequence, now + START_TIMEOUT_MS * Timing.MS, epoch, null, command);
         }
@@ -195,7 +194,8 @@ public final class WatchRouter {
         if (!watch.started) {
             watch.started = true;
             if (watch.after == null) {
-                watch.after = new Version(done.epoch(), done.position());
+                watch.after = new Version(
+                        done.epoch(), done.position(), watch.offered.published().diskIndex());
             }
             watch.listener.onStarted(watch.after);
         } else if (before.epoch() == done.epoch() && reusesEpoch(before, watch.history)) {
@@ -203,7 +203,13 @@ public final class WatchRouter {
             skipTo(watch, new Version(done.epoch(), 0), watch.listener::onReset);
             return true;
         }
-        watch.listener.onAccepted(watch.offered.published());
+        if (watch.target.equals(WatchTarget.UNKNOWN)
+                && !watch.offered.gapThrough().equals(Version.ZERO)) {
+            watch.offered = watch.offered.asMeant();
+            skipTo(watch, watch.offered.gapThrough(), watch.listener::onUnrecorded);
+        } else {
+            watch.listener.onAccepted(watch.offered.published());
+        }
         return true;
     }
 
@@ -256,10 +262,12 @@ public final class WatchRouter {
 
     private void onChanges(Reply.Changes changes, long bytes, Decoding decoding) {
         Subscription watch = bySequence.get(changes.sequence());
-        if (watch == null || !acceptFedTable(watch, changes.tableId())) {
+        if (watch == null || !acceptFedTable(watch)) {
             return;
         }
-        watch.lagging &= !changes.changes().isEmpty();
+        if (changes.changes().isEmpty()) {
+            noteCurrent(watch);
+        }
         if (changes.through().equals(watch.after)) {
             return;
         }
@@ -272,11 +280,15 @@ public final class WatchRouter {
         }
     }
 
-    private boolean acceptFedTable(Subscription watch, int tableId) {
-        if (watch.offered.tableId() == 0 || watch.offered.isSuccessor()) {
-            // A node of release 0.5 names the table only here, and one that has the changes knows of every drop among
-            // them.
-            watch.offered = new WatchTarget(tableId, watch.offered.madeIn(), false, watch.offered.published());
+    private static void noteCurrent(Subscription watch) {
+        watch.lagging = false;
+        watch.listener.onCurrent(watch.offered.published());
+    }
+
+    /** A node that has the changes knows of every drop among them. */
+    private boolean acceptFedTable(Subscription watch) {
+        if (watch.offered.isSuccessor()) {
+            watch.offered = watch.offered.asMeant();
         }
         return acceptOfferedTable(watch);
     }
@@ -297,7 +309,8 @@ public final class WatchRouter {
         for (Subscription watch : List.copyOf(all)) {
             if (watch.connection == connection && watch.accepted) {
                 watch.lagging = lagging.contains(watch.sequence);
-                if (!watch.lagging && acceptFedTable(watch, watch.offered.tableId())) {
+                if (!watch.lagging && acceptFedTable(watch)) {
+                    noteCurrent(watch);
                     advance(watch, progress.through());
                 }
             }
@@ -378,32 +391,16 @@ public final class WatchRouter {
             stop(watch);
             start(watch, timing.now());
         } else if (ended.why() == Reply.WatchEnd.RESET) {
-            Consumer<Version> tell = watch.listener::onReset;
-            skipTo(
-                    watch,
-                    new Version(at.epoch(), 0),
-                    mayHaveMovedToDisk(watch) ? tell.andThen(watch.listener::onGap) : tell);
+            skipTo(watch, new Version(at.epoch(), 0), watch.listener::onReset);
         } else {
             skipTo(watch, at, watch.listener::onGap);
         }
     }
 
-    /** A node learns the last drops before a reset only with the new epoch's schema. Below level 5 that records none. */
+    /** A node learns the last drops before a reset only with the new epoch's schema. */
     private static boolean mayHaveMissedADrop(Subscription watch, long newEpoch) {
         HistoryId known = servedHistory(watch);
         return !known.equals(HistoryId.UNKNOWN) && Math.max(known.epoch(), watch.checkedIn) < newEpoch;
-    }
-
-    /** A disk table may have replaced a memory table below level 5, whose reader would take a reset to mean no rows. */
-    private static boolean mayHaveMovedToDisk(Subscription watch) {
-        Schema served = Objects.requireNonNull(watch.connection).schema();
-        Version after = Objects.requireNonNull(watch.after);
-        return watch.target.equals(WatchTarget.UNKNOWN)
-                && after.epoch() > 0
-                && !served.identities().recordsDropsAfter(after)
-                && served.find(watch.table)
-                        .filter(table -> table.definition().storage() == Storage.DISK)
-                        .isPresent();
     }
 
     private static boolean hasLostItsTable(Subscription watch) {

@@ -6,6 +6,7 @@ import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.DiskPhase;
+import io.twinlog.protocol.Generations;
 import io.twinlog.raft.Member;
 import java.util.List;
 import java.util.stream.Stream;
@@ -54,8 +55,10 @@ final class Bootstrap {
                 .toList();
         context.levels.adopt(
                 peers.seated().stream().mapToInt(Peer::highestLevel).reduce(context.levels.highest(), Math::min));
-        long firstEpoch =
-                identity.restoredFrom() == 0 ? 1 : Math.max(restoredEpoch + 1, Era.nextNumber(peers, flushCounter));
+        // A restored cluster is a primary, even if its backup is a standby's.
+        long firstEpoch = identity.restoredFrom() == 0
+                ? 1
+                : Generations.raise(Era.nextNumber(peers, flushCounter), restoredEpoch + 1);
         return new BootstrapConfig(
                 context.newId(), context.newId(), seats, founders, identity.restoredFrom(), firstEpoch);
     }

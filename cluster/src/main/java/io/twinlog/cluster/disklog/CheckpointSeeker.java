@@ -8,7 +8,6 @@ import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.PeerMessage.BadCheckpoint;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.ports.Coverage;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.Store;
@@ -116,9 +115,7 @@ final class CheckpointSeeker {
 
     private void keepRemains(CheckpointFetch failed) {
         refusals += failed.refused() ? 1 : 0;
-        if (context.levels.current() < FeatureLevel.RELEASE_0_6
-                || refusals > MOST_REFUSALS
-                || (failed.point() == null && failed.bytes() == 0)) {
+        if (refusals > MOST_REFUSALS || (failed.point() == null && failed.bytes() == 0)) {
             abandon();
             return;
         }

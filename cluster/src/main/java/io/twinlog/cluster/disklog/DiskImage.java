@@ -56,6 +56,11 @@ record DiskImage(
         return new RaftLog(applied.position(), headerFor(bootstrapConfig).configuration(), entries(), commitIndex);
     }
 
+    /** False for a folder that has only just joined, with no tables or with those of a backup. */
+    boolean holdsLogOf(BootstrapConfig bootstrapConfig) {
+        return !entries().isEmpty() || (header != null && header.clusterId() == bootstrapConfig.clusterId());
+    }
+
     Lineage lineage(BootstrapConfig bootstrapConfig) {
         return DiskTables.lineage(headerFor(bootstrapConfig).lineage(applied.position()), log(bootstrapConfig));
     }

@@ -31,6 +31,11 @@ public final class DiskMember {
     private final LogEraser eraser;
     private final long firstEpoch;
     private final boolean rebooted;
+    private boolean isBlank;
+
+    /** How much of the log had been applied when the last flush of the tables began. */
+    private long flushedBytes;
+
     private long gatheringUntil = Long.MIN_VALUE;
 
     DiskMember(
@@ -45,6 +50,8 @@ public final class DiskMember {
         this.machine = machine;
         this.firstEpoch = bootstrapConfig.firstEpoch();
         this.rebooted = flushCounter.emptyAtStart();
+        this.isBlank = image.header() == null;
+        this.flushedBytes = image.applied().bytes();
         this.retention = new Retention(context);
         this.tables = new DiskTables(context, machine, image, image.headerFor(bootstrapConfig));
         RaftLog entries = image.log(bootstrapConfig);
@@ -132,14 +139,7 @@ public final class DiskMember {
         RaftLog entries = group.raft.log();
         int batchBytes = context.settings.sizes().appendBytes();
         if (mayApply() && !isGathering()) {
-
-            boolean flush = tables.flushDue();
-            tables.apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes), flush, written -> {
-                if (flush) {
-                    log.tablesFlushed(written);
-                }
-                log.releaseAcknowledgement();
-            });
+            apply(entries.entriesAfter(applied(), entries.commitIndex(), batchBytes));
             eraser.onApplied();
             // What did not fit into this write has waited already.
             gatheringUntil =
@@ -151,6 +151,17 @@ public final class DiskMember {
             return group.deadline();
         }
         return isGathering() ? Math.min(gatheringUntil, group.deadline()) : 0;
+    }
+
+    /** The very first write is synced, so that tables which have lost their log never pass for blank. */
+    private void apply(List<Entry> committed) {
+        tables.apply(committed, isBlank, _ -> log.releaseAcknowledgement());
+        LogMark upTo = tables.applied();
+        if (isBlank || upTo.bytes() - flushedBytes >= context.settings.sizes().tableFlushBytes()) {
+            flushedBytes = upTo.bytes();
+            context.ports.tableStore().flush(() -> log.tablesFlushed(upTo));
+        }
+        isBlank = false;
     }
 
     /**

@@ -9,6 +9,7 @@ import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
 import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.DiskPhase;
+import io.twinlog.cluster.messages.Lineage;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
 import io.twinlog.cluster.messages.RaftCodec;
@@ -53,6 +54,7 @@ public final class DiskReplica {
     private final Generation life = new Generation();
     private final Stores stores;
     private final EraTransition eraTransition;
+    public final RivalHistories rivalHistories;
     private final ForkResolver forkResolver;
     /** The seats that this process has seen in the cluster, or known to have left it, while its disk was current. */
     private final Set<String> seenSeated = new HashSet<>();
@@ -69,6 +71,9 @@ public final class DiskReplica {
     private @Nullable DiskMember member;
     private boolean joining;
     private int storedLevel;
+    private int levelAsFound;
+    private boolean lacksLineage;
+
     private @Nullable LogReplay replay;
     private long condemnedDisk;
     /** The seat whose message the member was last offered before any halt at a fork. */
@@ -93,7 +98,8 @@ public final class DiskReplica {
         this.seeker = new CheckpointSeeker(context, peers, machine);
         this.stores = new Stores(context.ports, life);
         this.eraTransition = new EraTransition(context, peers, stores);
-        this.forkResolver = new ForkResolver(context, peers, witness);
+        this.rivalHistories = new RivalHistories(context, peers, witness);
+        this.forkResolver = new ForkResolver(context, peers, witness, rivalHistories);
         this.trust = trust;
         this.reporter = new DiskReporter(this, context, peers, witness, trust, writeFailure, founding);
         context.levels.onRise(this::keepLevel);
@@ -157,6 +163,20 @@ public final class DiskReplica {
         storeLevel(context.levels.current(), () -> {});
     }
 
+    /** Whether it holds part of the log as release 0.4 or an earlier one left it. */
+    public boolean lacksLineage() {
+        return lacksLineage;
+    }
+
+    /** For such a disk whose cluster has gone on without it. Nothing can show whether the two have one history. */
+    public void rejoinEmpty() {
+        lacksLineage = false;
+        witness.forget();
+        context.forgetForeseen();
+        context.setLineage(Lineage.UNKNOWN);
+        giveUpKeepingFiles("it is of release 0.4.0 or earlier, and the cluster was migrated without it");
+    }
+
     private void open() {
         putDown();
         new DiskLoader(context, machine, life.during(this::onLoaded), life.during(this::onUnreadable)).start();
@@ -189,9 +209,9 @@ public final class DiskReplica {
         witness.noteOutvoted(seat, diskId);
     }
 
-    /** Below level 5 a remembered verdict may come from release 0.5, which lets a copy vote with its source. */
+    /** A folder of release 0.5 may meet a verdict of that release, which let a copy vote with its source. */
     private boolean verdictsBind() {
-        return context.levels.current() >= FeatureLevel.RELEASE_0_6;
+        return member != null || levelAsFound >= FeatureLevel.RELEASE_0_6;
     }
 
     /** The seats hold a verdict against a disk's id for good, so the disk keeps its content under a new one. */
@@ -207,7 +227,7 @@ public final class DiskReplica {
 
     /** Whether the disk is in use although another seat remembers a verdict against it. */
     public boolean outvoted() {
-        return member != null && bootCheck != null && verdictsBind() && bootCheck.outvoted();
+        return member != null && bootCheck != null && bootCheck.outvoted();
     }
 
     public void onCheckpointPull(String from, CheckpointPull pull) {
@@ -306,6 +326,7 @@ public final class DiskReplica {
     public void review() {
         // The tables may be from before the last era, which the next must outrank whatever the clocks say.
         trust.flushCounter.noteEpoch(context.newestConfig().epoch().number());
+        rivalHistories.review();
         writeFailure.review(this::mayReopen, this::recover);
         RaftLog log = log();
         if (identity != null && image != null && identity.bootstrapConfig() == null && !joining) {
@@ -467,6 +488,7 @@ public final class DiskReplica {
 
     private void onLoaded(DiskImage loaded) {
         DiskIdentity found = loaded.identity();
+        levelAsFound = found == null ? FeatureLevel.HIGHEST : found.level();
         BootstrapConfig bootstrapConfig = found == null ? null : found.bootstrapConfig();
         if (found != null && (bootstrapConfig != null || found.restoredFrom() != 0)) {
             context.levels.adoptStored(found.level());
@@ -500,7 +522,7 @@ public final class DiskReplica {
             if (loaded.fork() == null) {
                 context.setLineage(loaded.lineage(bootstrapConfig));
             } else if (loaded.fork().prevailing().isKnown()) {
-                context.setLineage(loaded.fork().prevailing());
+                context.giveWayTo(loaded.fork().prevailing());
             }
             peers.forgetOtherClusters();
             String mismatch = loaded.mismatch(bootstrapConfig);
@@ -553,6 +575,7 @@ public final class DiskReplica {
         if (loaded.applied().index() > 0 || !loaded.entries().isEmpty()) {
             context.noteElection();
         }
+        lacksLineage = context.levels.current() < FeatureLevel.RELEASE_0_5 && loaded.holdsLogOf(bootstrapConfig);
         witness.open(loaded.fork() == null ? loaded.sightings() : List.of());
         if (bootAccepted) {
             identity = found;
@@ -753,6 +776,9 @@ public final class DiskReplica {
         // An older release reads that identity first, and refuses the folder.
         if (storedLevel >= FeatureLevel.RELEASE_0_6) {
             context.ports.logStore().useRedoLog();
+        }
+        if (storedLevel >= FeatureLevel.RELEASE_0_8) {
+            context.ports.tableStore().keepPassingRowsApart();
         }
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.DiskReport;
 import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.Vouching;
+import io.twinlog.protocol.Generations;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Position;
 import io.twinlog.raft.Progress;
@@ -70,7 +71,13 @@ public final class DiskReporter {
                 trust.wantedEntry(),
                 eraEnds(),
                 led ? 0 : context.ports.clock().wallMillis(),
-                bounded || (!led && highestEpoch > context.config().epoch().number()) ? highestEpoch : 0,
+                bounded
+                                || (!led
+                                        && highestEpoch
+                                                > Generations.countOf(
+                                                        context.config().epoch().number()))
+                        ? highestEpoch
+                        : 0,
                 bounded,
                 replica.hasUnreadDamage());
     }

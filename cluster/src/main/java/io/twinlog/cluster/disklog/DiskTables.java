@@ -120,7 +120,6 @@ public final class DiskTables {
     private @Nullable Header storedHeader;
     private LogMark applied;
     private long writtenBytes;
-    private long flushAtBytes;
     private long lastDrop;
     private boolean closed;
 
@@ -131,7 +130,6 @@ public final class DiskTables {
         this.storedHeader = image.header();
         this.applied = image.applied();
         this.writtenBytes = applied.bytes();
-        this.flushAtBytes = applied.bytes() + context.settings.sizes().tableFlushBytes();
         context.noteFormerSeats(header.formerSeats());
         machine.load(image.engineState());
         machine.written(applied.index());
@@ -229,6 +227,15 @@ public final class DiskTables {
         return applied;
     }
 
+    /** See {@link DiskMachine#lowestEpoch}. */
+    public long lowestEpoch() {
+        return machine.lowestEpoch(header.clusterId());
+    }
+
+    public long sharedId() {
+        return machine.sharedId(header.clusterId());
+    }
+
     public Header header() {
         return header;
     }
@@ -240,14 +247,6 @@ public final class DiskTables {
 
     long waitedForWriteNanos() {
         return writesBegunAt.isEmpty() ? 0 : context.now() - writesBegunAt.getFirst();
-    }
-
-    /**
-     * Whether enough has been applied since the last flush to make the next write one. The very first is one, so that
-     * tables which have lost their log never pass for blank.
-     */
-    boolean flushDue() {
-        return storedHeader == null || applied.bytes() >= flushAtBytes;
     }
 
     /** Applies at least the first of the entries. It stops before any later one that must begin a batch of its own. */
@@ -297,9 +296,6 @@ public final class DiskTables {
         if (!header.equals(storedHeader)) {
             storedHeader = header;
             effects.put(HEADER, header.encode());
-        }
-        if (flush) {
-            flushAtBytes = applied.bytes() + context.settings.sizes().tableFlushBytes();
         }
         LogMark upTo = applied;
         writesBegunAt.addLast(context.now());

@@ -8,7 +8,6 @@ import io.twinlog.cluster.messages.DiskTestimony;
 import io.twinlog.cluster.messages.DiskTestimony.Trust;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.ports.Coverage;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -95,12 +94,9 @@ public final class DiskTrust {
         return forked() || wasAhead;
     }
 
-    /** Whether the other seats are told that the cluster may go on from this old disk. Their releases count, since the folders' level may be old. */
+    /** Whether the other seats are told that the cluster may go on from this old disk. */
     boolean restored() {
-        return trust == Trust.OLD
-                && (declaredOld || !barred())
-                && context.levels.highest() >= FeatureLevel.RELEASE_0_7
-                && peers.heard().stream().allMatch(peer -> peer.report().highestLevel() >= FeatureLevel.RELEASE_0_7);
+        return trust == Trust.OLD && (declaredOld || !barred());
     }
 
     boolean inDoubt() {

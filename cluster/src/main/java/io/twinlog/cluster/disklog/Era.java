@@ -1,11 +1,12 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.membership.Peers;
+import io.twinlog.protocol.Generations;
 
 /**
  * A history that goes on from old disks, on the operator's word, begins an <em>era</em>. The history that it replaces may
  * have used any later term, epoch or revision, so all of them jump to the era's number, which comes from the wall clocks.
- * The number is the upper part of the disk log's term. So Raft stores and spreads it, and whoever leads knows it.
+ * An epoch keeps its {@linkplain Generations generation}. The number is the upper part of the disk log's term. So Raft stores and spreads it, and whoever leads knows it.
  */
 public final class Era {
     /** Of the reset that begins one. */
@@ -32,7 +33,7 @@ public final class Era {
 
     /** The first term of an era above all that is known. */
     static long firstTermAfter(long term, long epoch, long number) {
-        long aboveKnown = Math.max(of(term), epoch) + STRIDE;
+        long aboveKnown = Math.max(of(term), Generations.countOf(epoch)) + STRIDE;
         return Math.max(aboveKnown, Math.max(number, LOWEST)) * TERMS;
     }
 
@@ -49,13 +50,13 @@ public final class Era {
     static long nextNumber(Peers peers, FlushCounter flushCounter) {
         long known = peers.heard().stream()
                 .mapToLong(peer -> peer.report().vouching().forgottenEpoch())
-                .reduce(Math.max(flushCounter.highestEpoch(), peers.epochAbove()), Math::max);
-        return Math.max(Math.min(peers.wallMillis(), HIGHEST_CLOCK), known + STRIDE);
+                .reduce(Generations.max(flushCounter.highestEpoch(), peers.epochAbove()), Generations::max);
+        return Math.max(Math.min(peers.wallMillis(), HIGHEST_CLOCK), Generations.countOf(known) + STRIDE);
     }
 
     /** Whether the epoch is from before the term's era, and so must end before anything else happens. */
     public static boolean outranks(long term, long epoch) {
-        return of(term) > epoch;
+        return of(term) > Generations.countOf(epoch);
     }
 
     /** The lowest number for the first epoch, configuration and schema of the term's era. */

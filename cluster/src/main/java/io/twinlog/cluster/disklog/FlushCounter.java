@@ -3,6 +3,7 @@ package io.twinlog.cluster.disklog;
 import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.ports.FlushCountStore;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ final class FlushCounter {
     private static final long CONDEMNED = Long.MAX_VALUE;
     /** Before every boot, so a count of it says nothing of any disk. */
     private static final long NO_BOOT = -1;
-    /** The record ends with the highest epoch. Release 0.5, after a downgrade, vouches for no count with this bit above it. */
-    private static final long NO_VOUCHING = 1L << 48;
+    /** The record ends with the highest epoch's count. Release 0.7 sets a bit above it. */
+    private static final long EPOCH_BITS = (1L << 48) - 1;
 
     /** @param clusterId zero if the disk had no cluster yet, or if 0.4.0 kept the count */
     private record Count(long diskId, long bootCount, long bootId, long flushes, long clusterId) {
@@ -65,7 +66,7 @@ final class FlushCounter {
         this.store = store;
         byte[] kept = store.read();
         if (kept.length == FlushCountStore.MAX_BYTES) {
-            highestEpoch = ByteBuffer.wrap(kept).getLong(kept.length - Long.BYTES) & (NO_VOUCHING - 1);
+            highestEpoch = ByteBuffer.wrap(kept).getLong(kept.length - Long.BYTES) & EPOCH_BITS;
         }
         emptyAtStart = Count.read(kept).bootCount() == NO_BOOT;
     }
@@ -75,14 +76,14 @@ final class FlushCounter {
         return emptyAtStart;
     }
 
-    /** The highest epoch that a node at this path has known since the machine started. No restored folder takes it back. */
+    /** The highest epoch that a node at this path has known since the machine started, without its generation. No restored folder takes it back. */
     long highestEpoch() {
         return highestEpoch;
     }
 
     void noteEpoch(long epoch) {
-        if (epoch > highestEpoch) {
-            highestEpoch = epoch;
+        if (Generations.countOf(epoch) > highestEpoch) {
+            highestEpoch = Generations.countOf(epoch);
             write(Count.read(store.read()));
         }
     }
@@ -145,7 +146,7 @@ final class FlushCounter {
                 .putLong(count.bootId())
                 .putLong(count.flushes())
                 .putLong(count.clusterId())
-                .putLong(FlushCountStore.MAX_BYTES - Long.BYTES, NO_VOUCHING | highestEpoch)
+                .putLong(FlushCountStore.MAX_BYTES - Long.BYTES, highestEpoch)
                 .array());
     }
 

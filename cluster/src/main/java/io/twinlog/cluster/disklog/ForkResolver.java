@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 /**
  * Decides which side gives way when nodes of two histories meet. A cluster that has grown prevails over the seats that it
  * grew from, and a working majority prevails over any former seats, even if those have begun an {@link Era}. With the same
- * seats, the side that has a working majority prevails. Until then each side ignores the other.
+ * seats, the side that has a working majority prevails. If both have changed their seats, {@link RivalHistories}
+ * decides. Until then each side ignores the other.
  *
  * <p>Nobody gives way to a majority that is all old copies. The later states of those disks may still exist, and with them
  * the history that this node belongs to.
@@ -25,10 +26,12 @@ final class ForkResolver {
     private final ClusterContext context;
     private final Peers peers;
     private final Witness witness;
+    private final RivalHistories rivalHistories;
     /** The disks of another history that were found to be old copies. Their later boots would hide that. */
     private final Set<Member> exposed = new TreeSet<>();
 
-    ForkResolver(ClusterContext context, Peers peers, Witness witness) {
+    ForkResolver(ClusterContext context, Peers peers, Witness witness, RivalHistories rivalHistories) {
+        this.rivalHistories = rivalHistories;
         this.witness = witness;
         this.context = context;
         this.peers = peers;
@@ -41,7 +44,7 @@ final class ForkResolver {
                 .toList();
         rivals.stream()
                 .filter(Peer::hasOtherHistory)
-                .filter(rival -> witness.exposes(rival) || hasForgottenOurEntry(rival))
+                .filter(witness::sawMoreOf)
                 .map(Peer::disk)
                 .forEach(exposed::add);
         exposed.retainAll(own.members());
@@ -50,9 +53,16 @@ final class ForkResolver {
             Configuration theirs = rival.report().disk().configuration();
             Lineage lineage = Objects.requireNonNull(rival.lastBeacon()).lineage();
             // Most of its majority may be unknown here, and out of earshot. That it keeps up shows that there is one.
-            if (rival.hasSeatsThatWeLack()
-                    && !rival.lacksOurSeats()
-                    && rival.standing().diskCaughtUp()) {
+            boolean works = rival.standing().diskCaughtUp();
+            if (rival.isRival()) {
+                if (rivalHistories.mustGiveWayTo(rival)) {
+                    return Optional.of(new Fork(
+                            "both histories have changed their seats, and that of " + rival.seat + " prevails",
+                            lineage));
+                }
+                continue;
+            }
+            if (rival.hasSeatsThatWeLack() && works) {
                 boolean grew = !hasSeat(own, rival.seat);
                 return Optional.of(new Fork(
                         grew
@@ -60,9 +70,7 @@ final class ForkResolver {
                                 : "the data folder is from before " + rival.seat + " changed the seats",
                         lineage));
             }
-            if (lineage.era() != context.lineage().era()
-                    || (rival.lacksOurSeats() && !rival.hasSeatsThatWeLack())
-                    || !hasSeat(theirs, context.name())) {
+            if (lineage.era() != context.lineage().era() || rival.lacksOurSeats() || !hasSeat(theirs, context.name())) {
                 continue;
             }
             if (theirs.contains(rival.disk()) && !hasSeat(own, rival.seat)) {
@@ -96,15 +104,6 @@ final class ForkResolver {
         return side.stream()
                 .filter(peer -> peer.standing().leadsDisk()
                         && peer.report().disk().configuration().hasQuorum(working::contains));
-    }
-
-    /** A disk that has another entry where it once held ours has gone back, however often either node has started since. */
-    private boolean hasForgottenOurEntry(Peer rival) {
-        return context
-                .lineage()
-                .firstContradiction(Objects.requireNonNull(rival.lastBeacon()).lineage())
-                .stream()
-                .anyMatch(index -> witness.sawFlush(rival, index));
     }
 
     private boolean isFromBeforeOurEra(Peer peer) {

@@ -1,7 +1,6 @@
 package io.twinlog.cluster.disklog;
 
 import io.twinlog.cluster.membership.ClusterContext;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.WriteBatch;
 import java.time.Duration;
 import java.util.function.LongPredicate;
@@ -77,11 +76,7 @@ final class LogEraser {
         flushed = null;
         if (index >= wanted) {
             wanted = 0;
-            // Below level 6 an earlier release may yet run on this disk.
-            store(
-                    context.levels.current() >= FeatureLevel.RELEASE_0_7
-                            ? new WriteBatch().put(LogKeys.HOLDS_DROPPED_ROWS, DONE)
-                            : new WriteBatch().delete(LogKeys.HOLDS_DROPPED_ROWS));
+            store(new WriteBatch().put(LogKeys.HOLDS_DROPPED_ROWS, DONE));
         } else {
             dueAt = context.now() + PAUSE;
         }

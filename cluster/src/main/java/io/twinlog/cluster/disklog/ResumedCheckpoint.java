@@ -50,8 +50,12 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     private final int partBytes;
 
     /** The first makes the next part, and takes itself out when it has made its last. */
-    private final Deque<Runnable> stages = new ArrayDeque<>(
-            List.of(this::sendMissingRows, this::sendChangedRows, this::sendDeletedRanges, this::sendState));
+    private final Deque<Runnable> stages = new ArrayDeque<>(List.of(
+            this::sendMissingRows,
+            this::sendChangedRows,
+            this::sendAuditTrail,
+            this::sendDeletedRanges,
+            this::sendState));
 
     private final NavigableSet<byte[]> changedKeys = new TreeSet<>(Arrays::compareUnsigned);
     private final Map<Integer, byte[]> recentParts = new HashMap<>();
@@ -60,6 +64,7 @@ final class ResumedCheckpoint implements Store.Checkpoint {
     private boolean making;
     private byte[] nextRow;
     private long nextEntry;
+    private byte[] nextNote = startOf(StoreKeys.AUDIT_TRAIL_ID);
     private byte[] nextRange = ROWS_START;
     private byte[] nextState = {};
 
@@ -219,6 +224,19 @@ final class ResumedCheckpoint implements Store.Checkpoint {
         changedKeys.tailSet(start.end()).clear();
         making = false;
         makeNext();
+    }
+
+    private static byte[] startOf(int tableId) {
+        return new ByteSink().writeByte(StoreKeys.ROWS).writeInt(tableId).toByteArray();
+    }
+
+    /** The log does not show which of its rows are new, so it is sent whole. */
+    private void sendAuditTrail() {
+        snapshot.scan(nextNote, startOf(StoreKeys.AUDIT_TRAIL_ID + 1), PAGE_ROWS, partBytes, page -> {
+            WriteBatch batch = new WriteBatch();
+            nextNote = putAll(page, batch, nextNote);
+            send(batch, !page.more());
+        });
     }
 
     /** Steps from table to table, and deletes what lies between: dropped tables, their changes, and cut segments. */

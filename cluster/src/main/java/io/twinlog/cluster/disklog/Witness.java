@@ -8,6 +8,7 @@ import io.twinlog.cluster.messages.Boots;
 import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.DiskPhase;
 import io.twinlog.cluster.messages.DiskReport;
+import io.twinlog.cluster.messages.Lineage;
 import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -16,6 +17,7 @@ import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -150,10 +152,16 @@ public final class Witness {
         return known != null && peer.report().disk().boots().lacks(known.bootCount(), known.bootId());
     }
 
-    /** Whether the peer's disk is known to have flushed this committed entry of our history. */
-    boolean sawFlush(Peer peer, long index) {
+    /**
+     * Whether the disk of a peer with another history has gone back. One that lacks an entry of ours which it once held has,
+     * however often either node has started since.
+     */
+    boolean sawMoreOf(Peer peer) {
         Sighting known = sightings.get(peer.disk());
-        return known != null && known.acknowledged() >= index;
+        Lineage theirs = Objects.requireNonNull(peer.lastBeacon()).lineage();
+        return exposes(peer)
+                || (known != null
+                        && context.lineage().differencesFrom(theirs).anyMatch(index -> known.acknowledged() >= index));
     }
 
     private void see(Peer peer) {

@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times the network and this node's own loop. A leader probes its followers now and then. If anything looks slow
+ * Times the network and this node's own loop. A leader probes its followers now and then, and so does a node that waits for one. If anything looks slow
  * it calls an <em>examination</em>, during which all nodes probe each other, and wake often enough to know when their own
  * loops were away. {@link SlowLeaderDetector} judges the results.
  */
@@ -34,6 +34,9 @@ public final class Probes {
     private final Intervals intervals;
     private long examinedUntil = Peer.NEVER;
     private long examinedSince;
+    private boolean watching;
+    private boolean judging;
+    private long roundAt = Peer.NEVER;
     private long slowAt = Peer.NEVER;
     private long delayedAt = Peer.NEVER;
     private long largeSentAt = Peer.NEVER;
@@ -58,6 +61,18 @@ public final class Probes {
         return context.now() < examinedUntil;
     }
 
+    /** Whether the loop's absences are known, so that they do not pass for stalls of the links. */
+    boolean watching() {
+        return watching;
+    }
+
+    private void watch(boolean wanted, long now) {
+        if (wanted && !watching) {
+            loop.begin(now);
+        }
+        watching = wanted;
+    }
+
     /** For how long the present examination has lasted. */
     long examinedFor() {
         return examining() ? context.now() - examinedSince : 0;
@@ -70,7 +85,9 @@ public final class Probes {
 
     /** A healthy machine pauses now and then, so a short delay counts only if another ended shortly before it began. */
     private void noteDelay(long nanos, long now) {
-        if (nanos >= intervals.heartbeat()) {
+        if (!judging) {
+            return;
+        } else if (nanos >= intervals.heartbeat()) {
             slowAt = now;
         } else if (nanos > intervals.sluggish() && delayedAt <= now - nanos) {
             slowAt = now - delayedAt < intervals.silence() ? now : slowAt;
@@ -85,7 +102,7 @@ public final class Probes {
             Coverage.EXAMINATION_BEGUN.mark();
             examinedSince = now;
             dueAt = now;
-            loop.begin(now);
+            watch(true, now);
             peers.seated().forEach(peer -> peer.path.forgetTimings());
         }
         examinedUntil = now + 2 * intervals.silence();
@@ -95,29 +112,45 @@ public final class Probes {
      * To be called on every pass of the loop. Returns whether a round of probes is due.
      *
      * @param pause between rounds outside an examination; zero for none
+     * @param busy whether this node leads and has calls, and so watches its loop outside an examination too
      */
-    boolean poll(long pause, long now) {
-        if (now >= examinedUntil) {
+    boolean poll(long pause, boolean busy, long now) {
+        boolean examining = now < examinedUntil;
+        watch(examining || busy, now);
+        if (!examining) {
             dueAt = pause == 0 ? Long.MAX_VALUE : Math.min(dueAt, now + uneven(pause));
-        } else {
-            long absence = loop.poll(now);
-            if (absence > 0) {
+        }
+        long absence = watching ? loop.poll(now) : 0;
+        if (absence > 0) {
+            peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
+            if (examining) {
                 noteDelay(absence, now);
-                peers.seated().forEach(peer -> peer.path.onLoopAway(absence));
             }
         }
         return now >= dueAt;
     }
 
-    long nextDeadline(long now) {
-        return now < examinedUntil ? Math.min(dueAt, loop.nextDeadline(now)) : dueAt;
+    /** For when a commit is late, since regular rounds would miss most short stalls. */
+    void hurry(long now) {
+        if (now - roundAt >= intervals.urgent()) {
+            dueAt = Math.min(dueAt, now);
+        }
     }
 
-    void sendRound(Probe probe) {
+    long nextDeadline(long now) {
+        return watching ? Math.min(dueAt, loop.nextDeadline(now)) : dueAt;
+    }
+
+    /** @param leading otherwise, outside an examination, it only finds out how far away the others are */
+    void sendRound(Probe probe, boolean leading) {
         long now = probe.sentAt();
+        judging = leading || examining();
+        roundAt = now;
         noteDelay(now - dueAt, now);
-        boolean large = now - largeSentAt >= intervals.calm();
-        for (Peer peer : peers.present()) {
+        boolean large = judging && now - largeSentAt >= intervals.calm();
+        List<Peer> present = peers.present();
+        context.timeouts.learn(present);
+        for (Peer peer : present) {
             peer.path.onSent(now);
             context.send(peer.seat, Lane.CONTROL, probe);
             if (large) {
@@ -179,6 +212,7 @@ public final class Probes {
     }
 
     void onProbe(String from, Probe probe) {
+        context.timeouts.onProbe(from, probe.sentAt());
         boolean timed = examining();
         HealthReport health = probe.callsExamination() ? vitalsWithout(from) : null;
         long away = timed ? awayNanos() : 0;
@@ -199,7 +233,8 @@ public final class Probes {
     public void onReply(String from, ProbeReply reply) {
         long now = context.now();
         ProbedPath path = peers.get(from).path;
-        if (path.take(reply, reply.timed() && examining(), awayNanos(), now)) {
+        boolean timed = reply.timed() && examining() && reply.sentAt() >= examinedSince;
+        if (path.take(reply, timed, watching ? awayNanos() : 0, now)) {
             noteDelay(now - reply.sentAt(), now);
         }
     }
@@ -216,7 +251,7 @@ public final class Probes {
                 .map(peer -> peer.path)
                 .toList();
         int needed = context.config().seats().size() / 2;
-        if (examinedFor() < 2 * intervals.slice() || needed == 0 || paths.size() < needed) {
+        if (examinedFor() < intervals.heartbeat() || needed == 0 || paths.size() < needed) {
             return null;
         }
         return new HealthReport(

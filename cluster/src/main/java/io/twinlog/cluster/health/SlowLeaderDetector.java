@@ -29,13 +29,14 @@ public final class SlowLeaderDetector {
     private static final int CONTRAST = 4;
 
     private static final int LEAST_STALLS = 6;
+    private static final int LEAST_MOMENTS = 12;
 
     /** A load that sends less than this in a trial's time fills no link. */
     private static final int LEAST_TRIAL_BYTES = 32 << 10;
 
     public enum Symptom {
         DELAY("its network is slow", HealthReport::pathNanos),
-        LOSS("its network loses packets", HealthReport::stallsPerThousand),
+        LOSS("its network stalls or loses packets", HealthReport::stallsPerThousand),
         STARVED("it is short of processor time", HealthReport::lateNanos);
 
         public final String words;
@@ -53,6 +54,7 @@ public final class SlowLeaderDetector {
     private final ClusterContext context;
     private final Peers peers;
     private final Intervals intervals;
+    private final Outages outages;
 
     /** The time that the loop's thread did not spend working, for each second. */
     private final RecentSamples spareTime = new RecentSamples();
@@ -62,6 +64,7 @@ public final class SlowLeaderDetector {
     private long workedNanos;
     private long workReadAt;
     private long seenIndex;
+    private boolean overdue;
     private long usedAt = Peer.NEVER;
     private long leadingSince = Long.MAX_VALUE;
 
@@ -88,6 +91,7 @@ public final class SlowLeaderDetector {
         this.peers = peers;
         this.intervals = context.intervals;
         this.probes = new Probes(context, peers);
+        this.outages = new Outages(intervals);
     }
 
     /**
@@ -106,17 +110,32 @@ public final class SlowLeaderDetector {
         // A new leader is left in peace while it works off what waited for it.
         boolean probing = now - intervals.silence() > leadingSince
                 && context.config().seats().size() > 2;
-        if (probes.poll(
-                !probing
-                        ? 0
-                        : now - usedAt < intervals.silence()
-                                ? probes.pauseFor(8, intervals.heartbeat())
-                                : intervals.calm(),
-                now)) {
+        boolean busy = probing && now - usedAt < intervals.silence();
+        if (busy) {
+            context.freezes.keepPulse(peers, now);
+        }
+        if (led != null && busy && led.control().overdueAt() <= now && !overdue) {
+            probes.hurry(now);
+        }
+        overdue = led != null && led.control().overdueAt() <= now;
+        if (probes.poll(pauseBetweenRounds(probing, busy, now), busy, now)) {
             boolean suspicious = led != null && probing && judge(led.control(), now);
-            probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now));
+            probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now), probing);
         }
         return probes.nextDeadline(now);
+    }
+
+    /** Any node needs to know how far away the others are while an election drags on, and to unlearn a long way afterwards. */
+    private long pauseBetweenRounds(boolean probing, boolean busy, long now) {
+        if (!context.levels.isLive()) {
+            // The others would take a probe at this level for a sign of a release that is too old.
+            return 0;
+        } else if (busy) {
+            return Math.min(intervals.heartbeat() / 2, probes.pauseFor(8, intervals.heartbeat()));
+        } else if (context.timeouts.lacksLeader(now)) {
+            return intervals.heartbeat();
+        }
+        return probing || context.timeouts.roundTrip() > intervals.sluggish() ? intervals.calm() : 0;
     }
 
     public void onProbe(String from, Probe probe) {
@@ -151,15 +170,24 @@ public final class SlowLeaderDetector {
 
     /** Returns whether there is reason for an examination. */
     private boolean judge(FlowControl flow, long now) {
-        boolean suspicious = now - probes.slowAt() < SLICES * intervals.slice();
+        followers = answeringAt(now);
+        if (probes.watching()) {
+            outages.review(
+                    followers,
+                    Math.max(0, followers.size() - context.config().seats().size() / 2));
+        }
+        boolean suspicious =
+                now - probes.slowAt() < SLICES * intervals.slice() || outages.mayRecur(now) || isOftenLate(now);
         if (suspicious) {
             probes.examine();
         }
         noteWork(now);
-        followers = answeringAt(now);
         Symptom found = null;
-        if (probes.examinedFor() >= SLICES * intervals.slice() && followers.size() > 1) {
-            own = new HealthReport(lateness(now), delay(flow.isQueued(), now), loss(now));
+        boolean cutOff = outages.hasRecurredSince(now - probes.examinedFor() + intervals.heartbeat(), now);
+        if ((cutOff || probes.examinedFor() >= SLICES * intervals.slice()) && followers.size() > 1) {
+            own = cutOff
+                    ? new HealthReport(0, 0, stallsPerThousand(now))
+                    : new HealthReport(lateness(now), delay(flow.isQueued(), now), loss(now));
             found = Stream.of(Symptom.values())
                     .filter(this::standsOut)
                     .findFirst()
@@ -221,6 +249,14 @@ public final class SlowLeaderDetector {
         return delay > (queued ? intervals.sluggish() / 2 : intervals.sluggish()) ? delay : 0;
     }
 
+    /** Rounds of probes can keep step with a processor that is rationed by the clock, and then are seldom late. */
+    private boolean isOftenLate(long now) {
+        long since = now - intervals.silence();
+        return probes.watching()
+                && probes.loop.lateness.count(since) >= LEAST_MOMENTS
+                && probes.loop.lateness.usual(since, Long.MAX_VALUE) > intervals.sluggish();
+    }
+
     private long lateness(long now) {
         long late = probes.loop.lateness.usual(now - SLICES * intervals.slice(), Long.MAX_VALUE);
         // One slice has so few wake-ups that it may look better than it was.
@@ -235,7 +271,7 @@ public final class SlowLeaderDetector {
      * must have lasted from then on.
      */
     private long loss(long now) {
-        long since = Math.max(leadingSince, now - 2 * SLICES * intervals.slice());
+        long since = lossCountsSince(now);
         List<List<Long>> stalls = followers.stream()
                 .map(peer -> peer.path.roundTrips.stalls(since, 2 * intervals.sluggish()))
                 .toList();
@@ -257,7 +293,15 @@ public final class SlowLeaderDetector {
                 && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
-        return lasting ? median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, since)), 0) : 0;
+        return lasting ? stallsPerThousand(now) : 0;
+    }
+
+    private long lossCountsSince(long now) {
+        return Math.max(leadingSince, now - 2 * SLICES * intervals.slice());
+    }
+
+    private long stallsPerThousand(long now) {
+        return median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, lossCountsSince(now))), 0);
     }
 
     /** The least that a measure has been in any of the last slices. */

@@ -33,6 +33,8 @@ public final class ClusterContext {
     public final ClusterSettings settings;
     public final Ports ports;
     public final Intervals intervals;
+    public final Timeouts timeouts;
+    public final FreezeDetector freezes;
     public final Racks racks;
     public final FeatureLevels levels = new FeatureLevels(this);
     /** This process: the seat's voter in the memory log. */
@@ -47,10 +49,14 @@ public final class ClusterContext {
     private ClusterConfig config;
     private long configSince;
     private @Nullable ClusterConfig foreseen;
+    /** The last foreseen configuration whose seats are known to have been committed. */
+    private @Nullable ClusterConfig proven;
+
     private final Map<String, Redirect> redirects = new TreeMap<>();
     private long epochAbove;
     private long orderedEpochAbove;
     private Lineage lineage = Lineage.UNKNOWN;
+    private Lineage prevailing = Lineage.UNKNOWN;
     private long acceptedEra;
     private boolean hasElected;
     private boolean reviewWanted = true;
@@ -63,6 +69,8 @@ public final class ClusterContext {
         this.racks = new Racks(settings);
         this.intervals = new Intervals(settings.timing().silence().toNanos());
         this.sendingPace = intervals;
+        this.timeouts = new Timeouts(this);
+        this.freezes = new FreezeDetector(this);
         this.process = new Member(settings.name(), newId());
         this.startedAt = now();
         this.epochAbove = settings.epochAbove();
@@ -122,11 +130,20 @@ public final class ClusterContext {
         return foreseen != null && foreseen.revision() > config.revision() ? foreseen : config;
     }
 
+    /** The newest configuration whose seats are certain. These are the ones that clients and operators are told. */
+    public ClusterConfig provenConfig() {
+        return proven != null && proven.revision() > config.revision() ? proven : config;
+    }
+
     /**
      * Looks for the seats of a configuration that is in the log, but not in the tables that a restart found. The voters that can
      * commit it again may be among them.
      */
     public void foresee(ClusterConfig logged) {
+        // An amendment is proposed only once the last has been committed, so the log proves all seats but those that it
+        // ends on.
+        ClusterConfig before = newestConfig().revision() < logged.revision() ? newestConfig() : config;
+        proven = Seat.names(logged.seats()).equals(Seat.names(before.seats())) ? logged : before;
         foreseen = logged;
         indexAddresses();
     }
@@ -135,6 +152,7 @@ public final class ClusterContext {
     public void forgetForeseen() {
         if (foreseen != null) {
             foreseen = null;
+            proven = null;
             indexAddresses();
         }
     }
@@ -170,6 +188,21 @@ public final class ClusterContext {
 
     public void setLineage(Lineage found) {
         lineage = found;
+        if (found.era() > prevailing.era()
+                || (found.era() == prevailing.era() && found.through() >= prevailing.through())) {
+            prevailing = Lineage.UNKNOWN;
+        }
+    }
+
+    /** For a node that has given way at a fork. Its new disk must not be filled by the side that it left. */
+    public void giveWayTo(Lineage winner) {
+        lineage = winner;
+        prevailing = winner;
+    }
+
+    /** The history that this node belongs to, though its disk may have yet to get it. */
+    public Lineage history() {
+        return prevailing.isKnown() ? prevailing : lineage;
     }
 
     /** The latest era in which this node has heard a majority of its own seats. */
@@ -279,15 +312,27 @@ public final class ClusterContext {
     }
 
     public void send(String name, Lane lane, PeerMessage message) {
-        sendTo(addressOf(name), lane, message);
+        sendTo(addressOf(name), lane, message, settings.links().compresses() && !racks.isNear(name));
     }
 
     public void sendTo(String address, Lane lane, PeerMessage message) {
+        sendTo(address, lane, message, false);
+    }
+
+    private void sendTo(String address, Lane lane, PeerMessage message, boolean compressed) {
         if (!address.isEmpty()) {
-            List<ByteBuffer> parts = PeerCodec.encode(levels.current(), clusterId(), name(), message);
+            List<ByteBuffer> parts = compressed
+                    ? PeerCodec.encodeCompressed(levels.of(message), clusterId(), name(), message)
+                    : PeerCodec.encode(levels.of(message), clusterId(), name(), message);
             sentBytes += PeerNetwork.length(parts);
             ports.network().send(address, lane, parts);
         }
+    }
+
+    /** See {@link PeerNetwork#sendWhileBusy}. */
+    void sendWhileBusy(List<String> names, PeerMessage message, long pauseNanos, long forNanos) {
+        byte[] encoded = PeerNetwork.join(PeerCodec.encode(levels.of(message), clusterId(), name(), message));
+        ports.network().sendWhileBusy(names.stream().map(this::addressOf).toList(), encoded, pauseNanos, forNanos);
     }
 
     /** The bytes that this process has sent to other nodes in all. */

@@ -3,6 +3,7 @@ package io.twinlog.cluster.membership;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.cluster.messages.PeerCodec;
+import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.Pull;
@@ -12,6 +13,7 @@ import io.twinlog.protocol.MalformedException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 
 /**
@@ -21,9 +23,9 @@ import org.slf4j.Logger;
 public final class FeatureLevels {
     private static final Logger LOG = NodeLog.of(FeatureLevels.class);
     private static final int MAX_PULLERS = 256;
-    private static final String OLD_RELEASE = " runs a release before 0.5.0, or is held below feature level 4";
+    private static final String OLD_RELEASE = " runs a release before 0.7.0, or is held below feature level 6";
     private static final String HOW_TO_UPGRADE =
-            "Upgrade every node to 0.5.0 first, or stop them all and start them on this release";
+            "Upgrade every node to 0.7.0 and let the level rise to 6 first, or stop them all and start them on this release";
 
     private record Puller(int level, long seenAt) {}
 
@@ -34,6 +36,8 @@ public final class FeatureLevels {
 
     private volatile int current = FeatureLevel.LOWEST;
     private Runnable onRise = () -> {};
+    private Predicate<PeerCodec.Envelope> screen = _ -> true;
+    private boolean held;
     private String obstacle = "";
     private long obstacleAt = Peer.NEVER;
     private long oldSeatAt = Peer.NEVER;
@@ -61,6 +65,11 @@ public final class FeatureLevels {
         onRise = action;
     }
 
+    /** The test sees each message of a release that is not too old, before its level is adopted, and may turn it away. */
+    public void screenWith(Predicate<PeerCodec.Envelope> test) {
+        screen = test;
+    }
+
     public void adopt(int level) {
         if (level > current) {
             current = level;
@@ -69,6 +78,16 @@ public final class FeatureLevels {
             onRise.run();
             context.requestReview();
         }
+    }
+
+    /** For a read replica whose cluster has begun an epoch, perhaps from older folders. It keeps nothing of the last. */
+    public void startAgainAt(int level) {
+        current = Math.min(current, Math.max(level, FeatureLevel.LOWEST_LIVE));
+    }
+
+    /** The level that a message is sent at. A replica's pull must be read even by seats that have gone back to a lower one. */
+    int of(PeerMessage message) {
+        return message instanceof Pull pull && pull.replica() ? Math.min(current, FeatureLevel.LOWEST_LIVE) : current;
     }
 
     /** Takes the level that this node's disk holds, and ends the node if it cannot follow that far. */
@@ -100,6 +119,10 @@ public final class FeatureLevels {
      * @throws MalformedException if the sender's release is too old
      */
     public boolean admits(PeerCodec.Envelope envelope) {
+        return isReadable(envelope) && screen.test(envelope);
+    }
+
+    private boolean isReadable(PeerCodec.Envelope envelope) {
         if (envelope.level() >= FeatureLevel.LOWEST_LIVE) {
             return true;
         }
@@ -152,10 +175,18 @@ public final class FeatureLevels {
         }
     }
 
-    /** The highest level that this node and all that pull from it can follow. */
+    public void hold(boolean wanted) {
+        held = wanted;
+    }
+
+    public boolean isHeld() {
+        return held;
+    }
+
+    /** The highest level that this node and all that pull from it can follow now. */
     public int highestWithPullers() {
         forgetSilentPullers();
-        return olderPullers.values().stream().mapToInt(Puller::level).min().orElse(highest());
+        return olderPullers.values().stream().mapToInt(Puller::level).reduce(held ? current : highest(), Math::min);
     }
 
     public List<String> olderPullers() {

@@ -251,13 +251,19 @@ public final class Peer {
         }
         Lineage theirs = beacon.lineage();
         boolean eraOfFormerSeats =
-                theirs.era() > Math.max(context.lineage().era(), context.acceptedEra()) && lacksOurSeats();
-        return (eraOfFormerSeats || theirs.contradicts(context.lineage())) && hasOurBootstrapConfig();
+                theirs.era() > Math.max(context.history().era(), context.acceptedEra()) && lacksOurSeats();
+        return (eraOfFormerSeats || theirs.contradicts(context.history())) && hasOurBootstrapConfig();
+    }
+
+    /** Whether the sender would be found to {@linkplain #hasOtherHistory have another history} if its beacon were taken. */
+    public boolean showsOtherHistory(Beacon next) {
+        Peer sender = new Peer(seat, context);
+        return sender.take(next, decode(next.report())) && sender.hasOtherHistory();
     }
 
     /** Whether its history lacks our latest change of seats, and that is not among the entries that an era took over. */
     public boolean lacksOurSeats() {
-        Lineage ours = context.lineage();
+        Lineage ours = context.history();
         Lineage theirs = Objects.requireNonNull(beacon).lineage();
         long changedAt = ours.seating().index();
         boolean pending = theirs.era() > ours.era()
@@ -266,10 +272,15 @@ public final class Peer {
         return !pending && changedSeatsWithout(ours, context.config(), theirs, report().config());
     }
 
+    /** Whether each of the two histories has a change of seats that the other lacks. */
+    public boolean isRival() {
+        return hasOurBootstrapConfig() && hasSeatsThatWeLack() && lacksOurSeats();
+    }
+
     /** Whether our history lacks its latest change of seats. */
     public boolean hasSeatsThatWeLack() {
         return changedSeatsWithout(
-                Objects.requireNonNull(beacon).lineage(), report().config(), context.lineage(), context.config());
+                Objects.requireNonNull(beacon).lineage(), report().config(), context.history(), context.config());
     }
 
     /**

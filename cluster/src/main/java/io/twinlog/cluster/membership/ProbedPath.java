@@ -2,6 +2,7 @@ package io.twinlog.cluster.membership;
 
 import io.twinlog.cluster.messages.HealthReport;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
+import io.twinlog.protocol.LinkHealth;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProbedPath {
     private static final int MOST_UNANSWERED = 64;
 
-    /** Round trips, less the time for which the loop at either end was away. */
+    /** By every probe, less the time for which a loop is known to have been away. */
+    public final LinkHealth link = new LinkHealth();
+
+    /** The round trips of the present examination, less the time for which the loop at either end was away. */
     public final RecentSamples roundTrips = new RecentSamples();
 
     /** For each unanswered probe, by when it was sent: for how long our own loop has been away since. */
@@ -53,6 +57,8 @@ public final class ProbedPath {
         // Earlier probes that are still unanswered were lost with a connection. They are timed as if this reply
         // answered them too.
         var settled = unanswered.headMap(reply.sentAt(), true);
+        long ownAway = settled.lastEntry().getValue() + awayNanos;
+        link.onAnswer(reply.sentAt(), now - reply.sentAt() - ownAway - reply.awayNanos(), now);
         if (timed) {
             settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));
         }
@@ -66,7 +72,6 @@ public final class ProbedPath {
 
     public void forgetTimings() {
         roundTrips.clear();
-        unanswered.clear();
     }
 
     /** What the peer last said of itself; null if it had too little to go by. */

@@ -14,6 +14,7 @@ import io.twinlog.raft.Progress;
 import io.twinlog.raft.Raft;
 import io.twinlog.raft.RaftHost;
 import io.twinlog.raft.RaftLog;
+import io.twinlog.raft.Tuning;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
@@ -86,6 +87,12 @@ public final class RaftGroup implements RaftHost {
     }
 
     public void seatDisconnected(String seat) {
+        context.timeouts.onDisconnected(seat);
+        stopTrusting(seat);
+    }
+
+    /** If that seat leads, this member looks for another leader without waiting for its silence. */
+    public void stopTrusting(String seat) {
         raft.seatDisconnected(seat);
         flushDue = true;
     }
@@ -114,6 +121,7 @@ public final class RaftGroup implements RaftHost {
             if (raft.isLeader()) {
                 control().onCommitted(raft.log().commitIndex());
             }
+            context.timeouts.poll(epoch == DISK_EPOCH, leaderSeat());
             announceLeader();
             reportPause();
         }
@@ -218,9 +226,7 @@ public final class RaftGroup implements RaftHost {
         Flow chosen = control().flow();
         // The disk log carries too little to need relays. Each append costs a follower a flush, so its batches are
         // longer.
-        return epoch == DISK_EPOCH
-                ? new Flow(false, Integer.MAX_VALUE, chosen.commitNanos(), context.intervals.urgent())
-                : chosen;
+        return epoch == DISK_EPOCH ? Flow.direct(chosen.commitNanos(), context.intervals.urgent()) : chosen;
     }
 
     /** The flow controller, which exists only while this member leads. */
@@ -238,6 +244,26 @@ public final class RaftGroup implements RaftHost {
     }
 
     @Override
+    public long silenceNanos(Tuning tuning) {
+        return context.timeouts.silence();
+    }
+
+    @Override
+    public long roundTripNanos() {
+        return context.timeouts.roundTrip();
+    }
+
+    @Override
+    public long latenessNanos() {
+        return context.timeouts.lateness();
+    }
+
+    @Override
+    public long tailNanos(Member member) {
+        return context.timeouts.tailOf(member.seat());
+    }
+
+    @Override
     public String rackOf(Member member) {
         return context.racks.of(member.seat());
     }
@@ -246,9 +272,10 @@ public final class RaftGroup implements RaftHost {
         context.send(to.seat(), lane, new Consensus(epoch, raft.self().id(), to.id(), message));
     }
 
-    /** A leader's messages keep their order on the log's own lane. Votes and answers are small, and never queue. */
+    /** A leader's messages, its commit index too, keep their order on the log's own lane. Votes and answers never queue. */
     private Lane laneOf(Message message) {
-        if (message instanceof Message.FromLeader) {
+        if (message instanceof Message.FromLeader
+                || (message instanceof Message.ReadAnswer answer && answer.commit() > 0)) {
             return epoch == DISK_EPOCH ? Lane.DISK_LOG : Lane.MEMORY_LOG;
         }
         return Lane.CONTROL;

@@ -64,6 +64,10 @@ public final class EpochTables {
         return machine.mayBeCopied();
     }
 
+    long copyRestNanos() {
+        return machine.copyRestNanos();
+    }
+
     /** Changes whenever the tables are dropped. */
     int generation() {
         return generation;

@@ -65,7 +65,8 @@ public final class MemoryFetch {
         StripeFetch stripe = stripes.get(pulled.from().stripe().number() % stripes.size());
         if (pulled.epoch() != tables.epoch()
                 || !pulled.from().sameAs(stripe.place())
-                || (part != null && part.position().index() < lowestUseful())) {
+                || (part != null && part.position().index() < lowestUseful())
+                || leavesLockManager(pulled)) {
             return false;
         }
         sourceTerm = Math.max(sourceTerm, pulled.term());
@@ -74,6 +75,26 @@ public final class MemoryFetch {
             first = false;
         }
         divide();
+        return true;
+    }
+
+    /**
+     * A node that has just started hears the lock manager first. That is the worst source, since each of its parts stops
+     * its workers and waits for a commit, and the other stripes can go no faster. Its late replies are dropped too, or
+     * the next source's would not fit.
+     */
+    private boolean leavesLockManager(Pulled pulled) {
+        if (pulled.from().cursor() == null
+                || context.settings.replica()
+                || !pulled.upstream().equals(List.of(pulled.lockManager()))) {
+            return false;
+        }
+        String address = context.addressOf(pulled.lockManager());
+        List<String> better = sources.get();
+        if (better.isEmpty() || better.contains(address)) {
+            return false;
+        }
+        abandon(address);
         return true;
     }
 

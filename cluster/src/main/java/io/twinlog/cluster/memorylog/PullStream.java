@@ -9,20 +9,17 @@ import io.twinlog.cluster.messages.PeerMessage.Pull;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.ports.Lane;
-import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /**
  * The replies to one asker's pulls. A copy runs a few parts ahead of its acknowledgements, so that the source reads while
  * the joiner installs. Losing a stream loses nothing: the next pull says where to go on.
  */
 final class PullStream {
-    private static final Logger LOG = NodeLog.of(PullStream.class);
     private static final int REPLIES_AHEAD = 32;
     private static final long NO_WORK = Long.MAX_VALUE;
 
@@ -99,11 +96,12 @@ final class PullStream {
                 long mostBytes = cursor == null ? batchBytes() : 2 * batchBytes() / REPLIES_AHEAD;
                 return reply(tables.entriesAfter(place.after(), tables.applied(), mostBytes, stripe), null);
             }
+            long rest = tables.copyRestNanos();
+            if (rest > 0 && context.now() + rest < giveUpAt - context.intervals.silence()) {
+                return context.now() + rest;
+            }
             reading = true;
             tables.readCopy(stripe.narrow(cursor), read -> part = read);
-            if (part == null) {
-                LOG.debug("A part of a copy waits for its entries to commit");
-            }
         }
         if (part != null && part.index() <= tables.applied()) {
             return part.index() < tables.windowStart() ? decline(false) : replyWith(part);

@@ -3,7 +3,9 @@ package io.twinlog.cluster.messages;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -101,6 +103,46 @@ public record Lineage(long era, List<Mark> marks, long through, Mark seating, Li
                 .filter(mark -> !ours.contains(mark) || !theirs.contains(mark))
                 .mapToLong(Mark::index)
                 .min();
+    }
+
+    /** Some entries of this history that the other lacks. Those that changed the seats show across eras, and past any excerpt. */
+    public LongStream differencesFrom(Lineage other) {
+        Stream<Mark> ownSeatings = seatings.reversed().stream()
+                .takeWhile(mark -> changedSeatsWithout(other)
+                        && mark.index() > other.seatings.getFirst().index()
+                        && !other.seatings.contains(mark)
+                        && !other.marks.contains(mark));
+        return LongStream.concat(firstContradiction(other).stream(), ownSeatings.mapToLong(Mark::index));
+    }
+
+    public boolean hasSeating(Mark mark) {
+        return seating.equals(mark) || seatings.contains(mark);
+    }
+
+    /**
+     * Whether this history is known to have gone on for longer without a reset after the two parted. That speaks for it, since
+     * disks that go back are reset right where their log ends.
+     */
+    public boolean ranOnLongerThan(Lineage other) {
+        return departureFrom(other)
+                .flatMap(ours -> other.departureFrom(this)
+                        .map(theirs -> undisturbedUntil(ours) > other.undisturbedUntil(theirs)))
+                .orElse(false);
+    }
+
+    private long undisturbedUntil(Mark departure) {
+        return seatings.contains(departure) ? Long.MAX_VALUE : departure.index();
+    }
+
+    /**
+     * This history's first mark after it parted from the other. Empty if that is so far back that an excerpt might lack it, so
+     * the other side gets the same answer from the excerpt.
+     */
+    public Optional<Mark> departureFrom(Lineage other) {
+        List<Mark> recent = marks.reversed().stream().limit(MOST_MARKS - 1).toList();
+        List<Mark> own =
+                recent.stream().takeWhile(mark -> !other.marks.contains(mark)).toList();
+        return own.isEmpty() || own.size() == recent.size() ? Optional.empty() : Optional.of(own.getLast());
     }
 
     /** Whether the other history has this one's latest configuration too. */

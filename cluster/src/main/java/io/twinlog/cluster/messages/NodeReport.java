@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskRefuses whether its disk is full or hung, and has not been found to take writes again
  * @param silence its setting for a leader's silence, in nanoseconds
  * @param strangers the seats in its settings that its configuration lacks, and that may have been added since
- * @param diskRestored whether the operator lets the cluster go on from its old disk. Only for nodes that can follow feature level 6
+ * @param diskRestored whether the operator lets the cluster go on from its old disk
  */
 public record NodeReport(
         @Nullable BootstrapConfig bootstrapConfig,
@@ -36,7 +36,8 @@ public record NodeReport(
         boolean diskRefuses,
         long silence,
         List<String> strangers,
-        boolean diskRestored) {
+        boolean diskRestored,
+        Rivalries rivalries) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -52,7 +53,8 @@ public record NodeReport(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
-        boolean inFull = diskRestored || !strangers.isEmpty();
+        boolean hasRivals = !rivalries.equals(Rivalries.NONE);
+        boolean inFull = hasRivals || diskRestored || !strangers.isEmpty();
         if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence) || inFull) {
             out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
             if (!inFull) {
@@ -62,8 +64,11 @@ public record NodeReport(
                 out.writeList(strangers, (seat, sink) -> sink.writeString(seat));
             }
         }
-        if (diskRestored) {
-            out.writeBoolean(true);
+        if (diskRestored || hasRivals) {
+            out.writeBoolean(diskRestored);
+        }
+        if (hasRivals) {
+            rivalries.write(out);
         }
         return out.toByteArray();
     }
@@ -116,6 +121,7 @@ public record NodeReport(
                 in.hasRemaining() && in.readBoolean(),
                 ToldSilence.read(in),
                 in.hasRemaining() ? in.readList(ByteSource::readString) : List.of(),
-                in.hasRemaining() && in.readBoolean());
+                in.hasRemaining() && in.readBoolean(),
+                in.hasRemaining() ? Rivalries.read(in) : Rivalries.NONE);
     }
 }

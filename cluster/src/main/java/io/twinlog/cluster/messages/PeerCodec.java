@@ -22,6 +22,8 @@ import io.twinlog.cluster.messages.PeerMessage.Pull;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.cluster.messages.PeerMessage.Stripe;
 import io.twinlog.cluster.messages.PeerMessage.WarmUp;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.PeerNetwork;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
@@ -60,12 +62,14 @@ public final class PeerCodec {
     private static final int STRIPED_PULL = 17;
     private static final int STRIPED_PULLED = 18;
     private static final int BAD_CHECKPOINT = 19;
+    /** From feature level 7: another whole message. */
+    private static final int COMPRESSED = 30;
 
     private PeerCodec() {}
 
     public static List<ByteBuffer> encode(int level, long clusterId, String from, PeerMessage message) {
         PartsWriter parts = new PartsWriter();
-        ByteSink out = parts.sink().writeByte(level).writeLong(clusterId).writeString(from);
+        ByteSink out = writeHeader(level, clusterId, from, parts.sink());
         switch (message) {
             case Consensus m -> {
                 out.writeByte(CONSENSUS)
@@ -174,6 +178,22 @@ public final class PeerCodec {
         return parts.finish();
     }
 
+    /** The same, but compressed if that is worth it. */
+    public static List<ByteBuffer> encodeCompressed(int level, long clusterId, String from, PeerMessage message) {
+        List<ByteBuffer> plain = encode(level, clusterId, from, message);
+        int length = PeerNetwork.length(plain);
+        if (level < FeatureLevel.RELEASE_0_8 || length < Compression.LEAST_BYTES || length > Compression.MOST_BYTES) {
+            return plain;
+        }
+        ByteSink out = writeHeader(level, clusterId, from, new ByteSink(length));
+        Compression.write(PeerNetwork.join(plain), out.writeByte(COMPRESSED));
+        return out.size() < length ? List.of(out.asBuffer()) : plain;
+    }
+
+    private static ByteSink writeHeader(int level, long clusterId, String from, ByteSink out) {
+        return out.writeByte(level).writeLong(clusterId).writeString(from);
+    }
+
     /** Throws {@link MalformedException} for anything but a whole message of a level up to the given one. */
     static Envelope decode(byte[] bytes, int highestLevel) {
         return decode(new ByteSource(bytes), highestLevel);
@@ -208,6 +228,16 @@ public final class PeerCodec {
 
     private static PeerMessage readMessage(ByteSource in, LongFunction<PayloadCopier> copiers) {
         int kind = in.readByte();
+        if (kind != COMPRESSED) {
+            return readMessage(kind, in, copiers);
+        }
+        ByteSource inner = new ByteSource(Compression.read(in));
+        inner.skip(1 + Long.BYTES);
+        var _ = inner.readString();
+        return readMessage(inner.readByte(), inner, copiers);
+    }
+
+    private static PeerMessage readMessage(int kind, ByteSource in, LongFunction<PayloadCopier> copiers) {
         return switch (kind) {
             case CONSENSUS -> {
                 long epoch = in.readVarLong();

@@ -25,7 +25,7 @@ public sealed interface PeerMessage {
      *
      * @param witnessedBoot the receiver's boot that the sender has checked and flushed, or zero
      * @param report a {@link NodeReport}, which is decoded only when it has changed: that is most of what an idle node does
-     * @param lineage from feature level 4, and only until the two nodes are seen to follow one history
+     * @param lineage only until the two nodes are seen to follow one history
      */
     record Beacon(
             String fromAddress,
@@ -55,7 +55,7 @@ public sealed interface PeerMessage {
         }
     }
 
-    /** One of several equal shares of a copy's rows and entries, each of which may come from another node. Several need feature level 3. */
+    /** One of several equal shares of a copy's rows and entries, each of which may come from another node. */
     record Stripe(int number, int count) {
         public static final int MOST = 4;
         public static final Stripe ALL = new Stripe(0, 1);
@@ -91,7 +91,7 @@ public sealed interface PeerMessage {
      * @param atLeast how far the source must have applied
      * @param highestLevel the highest feature level that the asker, and every replica below it, can follow
      * @param insists whether the asker is a replica that was sent on to others in vain, and must not be sent on again
-     * @param epochPrint the {@link Epoch#fingerprint} of a replica's epoch. Zero from a seat, and from release 0.4
+     * @param epochPrint the {@link Epoch#fingerprint} of a replica's epoch. Zero from a seat
      * @param silence the asker's setting for a leader's silence, in nanoseconds
      */
     record Pull(
@@ -144,14 +144,14 @@ public sealed interface PeerMessage {
     /**
      * Part zero of an unknown id makes a checkpoint, which must have applied at least the given entry.
      *
-     * @param resumeAt what the asker has from another source, if anything. From feature level 5
+     * @param resumeAt what the asker has from another source, if anything
      */
     record CheckpointPull(long id, long atLeast, int part, byte[] resumeAt) implements PeerMessage {}
 
     /** @param content empty past the end, and null if the source cannot give it */
     record CheckpointPart(long id, int part, long term, byte @Nullable [] content) implements PeerMessage {}
 
-    /** Tells the source of a checkpoint that it was damaged. From feature level 4. */
+    /** Tells the source of a checkpoint that it was damaged. */
     record BadCheckpoint() implements PeerMessage {}
 
     /** An operator's order, repeated to the disk log's leader until it is done. */
@@ -189,12 +189,11 @@ public sealed interface PeerMessage {
             long awayNanos,
             @Nullable HealthReport health) implements PeerMessage {}
 
-    /** A probe that fills whole packets, as entries do, or the answer to one. From feature level 3. */
+    /** A probe that fills whole packets, as entries do, or the answer to one. */
     record LargeProbe(long sentAt, boolean answer, byte[] padding) implements PeerMessage {}
 
     /**
-     * A leader asks a follower to send this much to the other followers, or the follower tells how it went. From feature
-     * level 3.
+     * A leader asks a follower to send this much to the other followers, or the follower tells how it went.
      *
      * @param nanos how long it took; zero in the request
      */
@@ -202,6 +201,6 @@ public sealed interface PeerMessage {
         public static final int MOST_BYTES = 4 << 20;
     }
 
-    /** Opens a connection before a failover needs it. */
+    /** Says nothing. It opens a connection before a failover needs it, or shows that a busy process runs. */
     record WarmUp() implements PeerMessage {}
 }

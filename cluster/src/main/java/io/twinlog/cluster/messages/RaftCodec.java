@@ -29,6 +29,8 @@ public final class RaftCodec {
     private static final int RELAYED = 11;
     private static final int FORWARD = 12;
     private static final int MISSING = 13;
+    private static final int READ_QUESTION = 14;
+    private static final int READ_ANSWER = 15;
 
     private RaftCodec() {}
 
@@ -66,6 +68,9 @@ public final class RaftCodec {
                 out.writeVarLong(m.after()).writeVarLong(m.through()).writeVarLong(m.commit());
             }
             case Message.Missing m -> out.writeByte(MISSING).writeVarLong(m.matched());
+            case Message.ReadQuestion m -> out.writeByte(READ_QUESTION).writeVarLong(m.round());
+            case Message.ReadAnswer m ->
+                out.writeByte(READ_ANSWER).writeVarLong(m.round()).writeVarLong(m.commit());
         }
     }
 
@@ -97,6 +102,8 @@ public final class RaftCodec {
             case FORWARD ->
                 new Message.Forward(term, readMember(in), in.readVarLong(), in.readVarLong(), in.readVarLong());
             case MISSING -> new Message.Missing(term, in.readVarLong());
+            case READ_QUESTION -> new Message.ReadQuestion(term, in.readVarLong());
+            case READ_ANSWER -> new Message.ReadAnswer(term, in.readVarLong(), in.readVarLong());
             default -> throw new MalformedException("no Raft message " + kind);
         };
     }

@@ -60,11 +60,7 @@ public record Vouching(
         }
     }
 
-    /** A report of 0.4.0 ends before this. It is read only to refuse its sender by name. */
     static Vouching read(ByteSource in) {
-        if (!in.hasRemaining()) {
-            return new Vouching(false, false, false, false, 0, List.of(), 0, 0, false, false);
-        }
         int flags = in.readByte();
         boolean hasMore = (flags & HAS_MORE) != 0;
         return new Vouching(

@@ -15,6 +15,7 @@ import io.twinlog.cluster.membership.RaftGroup;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryMember;
 import io.twinlog.cluster.memorylog.MemorySource;
+import io.twinlog.cluster.messages.BootstrapConfig;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.cluster.messages.PayloadCopier;
 import io.twinlog.cluster.messages.PeerCodec;
@@ -25,6 +26,7 @@ import io.twinlog.cluster.messages.PeerMessage.EngineNote;
 import io.twinlog.cluster.messages.PeerMessage.News;
 import io.twinlog.cluster.messages.PeerMessage.Pull;
 import io.twinlog.cluster.messages.UnreadableEntryException;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.LifelineEnd;
 import io.twinlog.ports.NodeLog;
@@ -106,13 +108,33 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
      * The id that clients are told, and hold the cluster to. It is zero at first, while the bootstrap configuration may
      * be on one disk alone, and be lost with it, and while the cluster may be one of an older release.
      */
+    @Override
     public long clusterId() {
-        return context.founded() && context.levels.isLive() ? context.clusterId() : 0;
+        boolean isOurs =
+                context.levels.isLive() || (participant instanceof SeatedNode node && node.migration.hasBegun());
+        return context.founded() && isOurs ? context.clusterId() : 0;
+    }
+
+    /** The ID that clients know it by, which both sites of a pair have in common. */
+    public long sharedId() {
+        long shared = context.provenConfig().epoch().sharedId();
+        return shared == 0 || clusterId() == 0 ? clusterId() : shared;
+    }
+
+    /** The latest that this node has heard of, even if it has no tables of it yet. */
+    public long provenEpoch() {
+        return context.provenConfig().epoch().number();
+    }
+
+    /** Whether the cluster was founded from a backup, or from one surviving disk. */
+    public boolean wasRestored() {
+        BootstrapConfig founding = context.bootstrapConfig();
+        return founding != null && founding.restoredFrom() != 0;
     }
 
     /** Changes with each new epoch and each change of the seats. */
     public long configRevision() {
-        return context.newestConfig().revision();
+        return context.provenConfig().revision();
     }
 
     @Override
@@ -122,9 +144,14 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     @Override
     public List<Seat> seats() {
-        return context.newestConfig().allSeats().stream()
+        return context.provenConfig().allSeats().stream()
                 .map(seat -> new Seat(seat, context.addressOf(seat)))
                 .toList();
+    }
+
+    @Override
+    public void holdLevel(boolean held) {
+        context.levels.hold(held);
     }
 
     @Override
@@ -267,7 +294,7 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
 
     /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
-        RaftGroup group = participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
+        RaftGroup group = memoryGroup();
         return Math.max(tables.applied(), group == null ? 0 : group.raft.log().lastIndex());
     }
 
@@ -307,6 +334,36 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public boolean following() {
         return halted == null && participant.following();
+    }
+
+    @Override
+    public long requestReadIndex() {
+        RaftGroup group = memoryGroup();
+        if (group == null || featureLevel() < FeatureLevel.RELEASE_0_8) {
+            return 0;
+        }
+        group.touch();
+        return group.raft.requestReadIndex();
+    }
+
+    @Override
+    public long readRound() {
+        RaftGroup group = memoryGroup();
+        return group == null ? 0 : group.raft.readIndex().round();
+    }
+
+    @Override
+    public long readIndex() {
+        return Objects.requireNonNull(memoryGroup()).raft.readIndex().index();
+    }
+
+    @Override
+    public long finishedIndex() {
+        return Math.min(tables.applied(), memoryMachine.oldestEntryInUse() - 1);
+    }
+
+    private @Nullable RaftGroup memoryGroup() {
+        return participant instanceof SeatedNode node ? node.members.memoryGroup() : null;
     }
 
     @Override
@@ -398,6 +455,8 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         if (envelope.clusterId() != 0 && envelope.clusterId() == context.clusterId()) {
             context.levels.adopt(envelope.level());
         }
+        context.timeouts.onHeard(envelope.from());
+        context.freezes.onHeard(envelope.from());
         switch (envelope.message()) {
             case Pull pull -> source.onPull(envelope.from(), pull);
             case EngineNote note -> deliver(envelope.from(), note);

@@ -21,6 +21,7 @@ final class DiskWaits {
     private final Map<String, DiskTestimony> bySeat = new TreeMap<>();
     private final String self;
     private final Peers peers;
+    private final FolderMigration migration;
     /** The seats whose disks are new or were set aside, if the others are too few ever to elect a leader. */
     private final List<String> tooManyBlank;
 
@@ -28,6 +29,7 @@ final class DiskWaits {
         self = context.name();
         bySeat.put(self, node.disk.reporter.testimony());
         peers = node.peers;
+        migration = node.migration;
         tooManyBlank = node.members.diskLeader() == null ? tooManyBlank(context, node) : List.of();
         // With a leader, another node's wait holds up nothing here.
         if (node.members.diskLeader() == null) {
@@ -51,13 +53,17 @@ final class DiskWaits {
     }
 
     boolean waitsFor(String seat) {
-        return !seat.equals(self)
-                && bySeat.values().stream()
-                        .anyMatch(testimony -> testimony.awaited().contains(seat));
+        return migration.awaited().contains(seat)
+                || (!seat.equals(self)
+                        && bySeat.values().stream()
+                                .anyMatch(testimony -> testimony.awaited().contains(seat)));
     }
 
     /** The seats to name in the advice to run {@code twinlog seats lost}. */
     List<String> awaited() {
+        if (!migration.awaited().isEmpty()) {
+            return migration.awaited();
+        }
         return bySeat.values().stream()
                 .flatMap(testimony -> testimony.awaited().stream())
                 .filter(seat -> !seat.equals(self) && !peers.mayBeHealing() && !isWorking(peers.get(seat)))
@@ -74,6 +80,12 @@ final class DiskWaits {
 
     /** Sentences to follow the reason why this node is not ready; empty if no disk waits. */
     String describe() {
+        if (!migration.awaited().isEmpty()) {
+            return ". The data folders are of release 0.4.0 or earlier, and are migrated only with every seat present. Start "
+                    + String.join(", ", awaited())
+                    + " on this release, or give up any commits that only they hold with:"
+                    + " twinlog seats lost " + String.join(" ", awaited()) + moves(awaited());
+        }
         if (!tooManyBlank.isEmpty()) {
             return ". The disks of " + String.join(", ", tooManyBlank)
                     + " are new or were set aside, so too few are left to make a majority."

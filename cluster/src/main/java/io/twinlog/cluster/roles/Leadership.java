@@ -1,6 +1,7 @@
 package io.twinlog.cluster.roles;
 
 import io.twinlog.cluster.disklog.DiskMember;
+import io.twinlog.cluster.disklog.RivalHistories;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryMember;
@@ -12,10 +13,12 @@ final class Leadership {
     private record Tenure(long number, long epoch, Raft disk, long diskTerm, Raft memory, long memoryTerm) {}
 
     private final ClusterContext context;
+    private final RivalHistories rivalHistories;
     private @Nullable Tenure tenure;
     private long tenures;
 
-    Leadership(ClusterContext context) {
+    Leadership(ClusterContext context, RivalHistories rivalHistories) {
+        this.rivalHistories = rivalHistories;
         this.context = context;
     }
 
@@ -23,6 +26,7 @@ final class Leadership {
     long number(@Nullable DiskMember disk) {
         if (tenure != null
                 && !(disk != null
+                        && !rivalHistories.waits()
                         && disk.group.raft.equals(tenure.disk())
                         && tenure.epoch() == context.config().epoch().number()
                         && leads(tenure.disk(), tenure.diskTerm())
@@ -40,6 +44,7 @@ final class Leadership {
         Raft diskRaft = disk.group.raft;
         Raft memoryRaft = memory.group.raft;
         boolean begins = number(disk) == 0
+                && !rivalHistories.waits()
                 && leads(diskRaft, diskRaft.term())
                 && leads(memoryRaft, memoryRaft.term())
                 && memoryRaft.canCommit()

@@ -158,7 +158,11 @@ final class LeadershipTransfer {
                 .filter(peer -> votes(disk, peer.disk()).isPresent()
                         && votes(memory, peer.process()).isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
-                        .thenComparing(peer -> acknowledged(memory, peer.process())))
+                        // Only a slow link makes it matter who has the most. Otherwise an heir is best, being warm.
+                        .thenComparing(peer -> memory.control().isQueued() ? acknowledged(memory, peer.process()) : 0)
+                        .thenComparing(
+                                peer -> peer.seat,
+                                Succession.orderAfter(context.name()).reversed()))
                 .ifPresent(successor -> {
                     Coverage.LEAD_HANDED_OVER.mark();
                     LOG.warn("{} hands the lead to {}, because {}", context.name(), successor.seat, symptom.words);
@@ -206,7 +210,7 @@ final class LeadershipTransfer {
         boolean hopeless = (!own.up() || !own.memoryWhole())
                 && anyone(peer -> peer.standing().leadsMemory());
         if (hopeless
-                || apartNanos
+                || apartNanos - 4 * context.timeouts.roundTrip()
                         > 2 * (anyone(Peer::isSick) ? context.intervals.patience() : context.intervals.silence())) {
             return "it cannot lead the memory log";
         }

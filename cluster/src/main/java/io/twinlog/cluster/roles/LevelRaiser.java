@@ -15,8 +15,6 @@ import java.util.stream.Stream;
  * The disk leader's decision to raise the feature level. Every seat must answer, and every seat, joiner and read replica
  * must be able to follow. Replicas are known only by their pulls, so this must hold for long enough that one whose source
  * has just restarted has found another.
- *
- * <p>Folders of an older release have no leader until they reach {@link FeatureLevel#LOWEST_LIVE}, so any seat may raise those.
  */
 final class LevelRaiser {
     private static final int SETTLING_PATIENCES = 3;
@@ -26,7 +24,6 @@ final class LevelRaiser {
     private final DiskReplica disk;
     private int candidate;
     private long candidateSince;
-    private long stoppedSince = Long.MAX_VALUE;
 
     LevelRaiser(ClusterContext context, Peers peers, DiskReplica disk) {
         this.context = context;
@@ -35,9 +32,6 @@ final class LevelRaiser {
     }
 
     void review() {
-        if (!context.levels.isLive()) {
-            reviewOldFolders();
-        }
         DiskMember member = disk.member();
         FeatureLevels levels = context.levels;
         int possible = member != null && member.inCharge() && levels.current() < levels.highest()
@@ -47,32 +41,21 @@ final class LevelRaiser {
             candidate = possible;
             candidateSince = context.now();
         }
-        if (hasSettled(candidateSince) && possible > levels.current()) {
+        if (hasSettled(context, candidateSince) && possible > levels.current()) {
             disk.storeLevel(possible, () -> levels.adopt(possible));
         }
     }
 
-    /** The rise shuts older nodes out for good, so it waits until their cluster has stopped. A silent seat may be one of them. */
-    private void reviewOldFolders() {
-        boolean stopped = context.clusterId() != 0
-                && !context.levels.hearsOldSeat()
-                && peers.present().stream().noneMatch(peer -> peer.report().memoryLed())
-                && context.config()
-                        .hasMajority(seat ->
-                                seat.equals(context.name()) || peers.get(seat).heard());
-        stoppedSince = stopped ? Math.min(stoppedSince, context.now()) : Long.MAX_VALUE;
-        if (stopped && (peers.seated().stream().allMatch(Peer::heard) || hasSettled(stoppedSince))) {
-            context.levels.adopt(FeatureLevel.LOWEST_LIVE);
-        }
-    }
-
-    private boolean hasSettled(long since) {
+    static boolean hasSettled(ClusterContext context, long since) {
         return context.now() - since >= SETTLING_PATIENCES * context.intervals.patience();
     }
 
     List<String> heldBackBy() {
         int level = context.levels.current();
         List<String> names = new ArrayList<>(context.levels.olderPullers());
+        if (context.levels.isHeld()) {
+            names.add("the schema of " + context.name());
+        }
         others().filter(peer -> levelBehind(peer) <= level)
                 .map(peer -> peer.heard() && peer.highestLevel() > level ? "a replica of " + peer.seat : peer.seat)
                 .forEach(names::add);

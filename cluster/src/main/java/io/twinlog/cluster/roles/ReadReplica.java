@@ -13,6 +13,7 @@ import io.twinlog.cluster.memorylog.EpochTables;
 import io.twinlog.cluster.memorylog.MemoryFetch;
 import io.twinlog.cluster.messages.ClusterConfig;
 import io.twinlog.cluster.messages.Epoch;
+import io.twinlog.cluster.messages.PeerCodec;
 import io.twinlog.cluster.messages.PeerMessage;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.News;
@@ -46,6 +47,14 @@ final class ReadReplica implements Participant {
         this.context = context;
         this.tables = tables;
         this.fetch = newFetch();
+        context.levels.screenWith(this::noteLevel);
+    }
+
+    private boolean noteLevel(PeerCodec.Envelope envelope) {
+        if (envelope.message() instanceof News news && isLater(news.config())) {
+            context.levels.startAgainAt(envelope.level());
+        }
+        return true;
     }
 
     @Nullable
@@ -164,11 +173,14 @@ final class ReadReplica implements Participant {
         return last == null ? List.of() : last.path();
     }
 
-    /** In one history, a later epoch has both a higher number and a higher revision. */
     private boolean contradicts(ClusterConfig told) {
+        return !isLater(told) && !told.epoch().equals(context.config().epoch());
+    }
+
+    /** In one history, a later epoch has both a higher number and a higher revision. */
+    private boolean isLater(ClusterConfig told) {
         ClusterConfig own = context.config();
-        boolean later = told.epoch().number() > own.epoch().number() && told.revision() > own.revision();
-        return !later && !told.epoch().equals(own.epoch());
+        return told.epoch().number() > own.epoch().number() && told.revision() > own.revision();
     }
 
     /** One report may be late, or from a node that is about to be deposed. The tables and their watches cannot go back. */

@@ -20,6 +20,7 @@ import io.twinlog.cluster.messages.PeerMessage.Order;
 import io.twinlog.cluster.messages.PeerMessage.OrderReply;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.NodeLog;
+import io.twinlog.protocol.Generations;
 import io.twinlog.raft.Configuration;
 import io.twinlog.raft.Member;
 import io.twinlog.raft.Position;
@@ -37,6 +38,11 @@ import org.slf4j.Logger;
 final class Reconfigurator {
 
     private static final Logger LOG = NodeLog.of(Reconfigurator.class);
+    private static final String NEW_ROLE = "the site's role changed";
+
+    /** A primary that is being fenced takes no disk commits for this long, so that its watchers get the last ones. */
+    private static final Duration DRAIN = Duration.ofMillis(250);
+
     private static final int FEWEST_SEATS_TO_SKIP = 3;
     private static final Duration SHORTEST_EPOCH = Duration.ofSeconds(1);
     /** Eras count in milliseconds, so the worst clock puts an epoch about a day ahead of theirs. */
@@ -53,6 +59,7 @@ final class Reconfigurator {
 
     private long trialWantedAt = Peer.NEVER;
     private long resetTerm;
+    private long turningSince = Long.MAX_VALUE;
 
     Reconfigurator(ClusterContext context, Peers peers, LossEvidence evidence, LeadershipTransfer handOvers) {
         this.handOvers = handOvers;
@@ -78,6 +85,16 @@ final class Reconfigurator {
             beginFirstEpoch(disk);
             return;
         }
+        if (disk.tables.lowestEpoch() > config.epoch().number()) {
+            turningSince = Math.min(turningSince, context.now());
+            boolean drains =
+                    !Generations.isStandby(config.epoch().number()) && context.now() - turningSince < DRAIN.toNanos();
+            if (!drains && !isTooSoonToReset(disk, own)) {
+                reset(disk, Generations.max(disk.tables.lowestEpoch(), lowestEpochAfterLoss(disk, own)), NEW_ROLE);
+            }
+            return;
+        }
+        turningSince = Long.MAX_VALUE;
         String cause = evidence.find(own.up(), List.of());
         if (cause != null) {
             if (!handOvers.defersToSurvivor(disk, own) && !isTooSoonToReset(disk, own)) {
@@ -130,7 +147,8 @@ final class Reconfigurator {
                     order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
         if (!isTooSoonToReset(disk, own)) {
-            reset(disk, Math.max(lowestEpochAfterLoss(disk, own), order.epochAbove() + 1), cause);
+            long above = Generations.raise(config.epoch().number(), order.epochAbove());
+            reset(disk, Generations.max(lowestEpochAfterLoss(disk, own), above + 1), cause);
         }
         return waiting(order, "a new epoch needs a majority of the seats to answer");
     }
@@ -301,7 +319,7 @@ final class Reconfigurator {
     /** The memory tables and the configuration that gossip has spread may be ahead of every disk, so the era replaces both. */
     private void beginEra(DiskMember disk) {
         long first = Era.firstNumber(disk.group.raft.term());
-        ClusterConfig next = afterReset(disk.tables.header().config(), first, Era.CAUSE);
+        ClusterConfig next = afterReset(disk, disk.tables.header().config(), first, Era.CAUSE);
         if (next != null) {
             long revision =
                     Math.max(first, Math.max(next.revision(), context.config().revision() + 1));
@@ -322,7 +340,8 @@ final class Reconfigurator {
         long now = peers.wallMillis();
         long seconds = secondsOfEpoch();
         // An epoch that passed the time in milliseconds would outrank the next era.
-        return Math.min(now, config.epoch().number() + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS));
+        long count = Generations.countOf(config.epoch().number());
+        return Math.min(now, count + Math.clamp(seconds, 0, MOST_SKIPPED_SECONDS));
     }
 
     private boolean skipsEpochs(DiskMember disk, NodeState own) {
@@ -345,23 +364,28 @@ final class Reconfigurator {
     }
 
     private void reset(DiskMember disk, long lowestEpoch, String cause) {
-        ClusterConfig next = afterReset(context.config(), lowestEpoch, cause);
+        ClusterConfig next = afterReset(disk, context.config(), lowestEpoch, cause);
         if (next != null) {
             resetTerm = disk.group.raft.term();
             amend(disk, next);
         }
     }
 
-    /** Null while too few seats answer to begin an epoch. */
-    private @Nullable ClusterConfig afterReset(ClusterConfig config, long lowestEpoch, String cause) {
+    /** Null while too few seats answer to begin an epoch. The lowest one counts for its generation and its count apart. */
+    private @Nullable ClusterConfig afterReset(DiskMember disk, ClusterConfig config, long lowestEpoch, String cause) {
         if (!config.hasMajority(seat -> !voterOf(seat).equals(ClusterConfig.dead(seat)))) {
             return null;
         }
-        long number = Math.max(Math.max(context.config().epoch().number(), peers.epochAbove()) + 1, lowestEpoch);
+        // In an era the disks may be behind what gossip tells. The site is then a primary only if both say so.
+        long stored = config.epoch().number();
+        long told = context.config().epoch().number();
+        long last = Generations.isStandby(told) ? Generations.raise(told, stored) : Generations.raise(stored, told);
+        long number = Generations.max(Generations.raise(last, peers.epochAbove()) + 1, lowestEpoch);
+        long sharedId = Generations.of(number) > 0 ? disk.tables.sharedId() : 0;
         Coverage.EPOCH_PROPOSED.mark();
         LOG.info("Proposing epoch {}, because {}", number, cause);
         Configuration voters = new Configuration(votersOf(config.seats()), votersOf(config.outgoing()));
-        return config.reset(new Epoch(number, voters, peers.wallMillis(), cause));
+        return config.reset(new Epoch(number, voters, peers.wallMillis(), cause, sharedId));
     }
 
     private List<Member> votersOf(List<Seat> seats) {

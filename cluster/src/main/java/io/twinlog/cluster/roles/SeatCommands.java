@@ -67,6 +67,17 @@ public final class SeatCommands {
                 && context.config().epoch().cause().equals(Era.CAUSE);
     }
 
+    /** Takes the operator's word that this node's side of a fork is the one to keep. */
+    public AdminResult prevail() {
+        return participant instanceof SeatedNode node && node.disk.rivalHistories.prevail()
+                ? new AdminResult(
+                        true,
+                        "the side with the seats "
+                                + String.join(", ", context.config().allSeats())
+                                + " goes on. The other side's nodes exit, and keep their files")
+                : new AdminResult(false, "this node waits for no choice between two histories");
+    }
+
     /** Makes these the cluster's seats. New ones must be running. A known name with a new address moves that seat. */
     public void changeSeats(List<Seat> seats, Consumer<AdminResult> done) {
         changeSeats(Seat.names(context.newestConfig().seats()), seats, List.of(), done);

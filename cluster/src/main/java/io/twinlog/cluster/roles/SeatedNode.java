@@ -42,7 +42,9 @@ import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Configuration;
+import io.twinlog.raft.Message;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -60,6 +62,7 @@ final class SeatedNode implements Participant {
     final DiskReplica disk;
     final Members members;
     final AdminOperations orders;
+    final FolderMigration migration;
     final LevelRaiser levelRaiser;
     final CrashDetector crashDetector;
     final LeadershipTransfer handOvers;
@@ -97,9 +100,10 @@ final class SeatedNode implements Participant {
         this.healthCheck = new SlowLeaderDetector(context, peers);
         this.handOvers = new LeadershipTransfer(context, peers, healthCheck);
         this.reconfigurator = new Reconfigurator(context, peers, evidence, handOvers);
-        this.leadership = new Leadership(context);
+        this.leadership = new Leadership(context, disk.rivalHistories);
         this.takeOver = new TakeOver(context, peers);
         this.stopGuard = new StopGuard(context, peers, members, crashDetector);
+        this.migration = new FolderMigration(context, peers, disk, orders::declaredLost);
         this.levelRaiser = new LevelRaiser(context, peers, disk);
     }
 
@@ -158,6 +162,7 @@ final class SeatedNode implements Participant {
                         consensus.epoch() == RaftGroup.DISK_EPOCH ? members.diskGroup() : members.memoryGroup();
                 if (group != null
                         && !peers.get(from).mayHaveOtherHistory()
+                        && !asksMoreThanItCanVouchFor(group, consensus.message())
                         && (consensus.epoch() != RaftGroup.DISK_EPOCH || disk.admits(from, consensus.message()))) {
                     group.receive(from, consensus);
                 }
@@ -180,6 +185,11 @@ final class SeatedNode implements Participant {
             case LinkTrial trial -> healthCheck.probes.onLinkTrial(from, trial);
             default -> {}
         }
+    }
+
+    /** Without the disk log, a leader of the memory log cannot know that its epoch has not ended. */
+    private boolean asksMoreThanItCanVouchFor(RaftGroup group, Message message) {
+        return message instanceof Message.ReadQuestion && group.raft.isLeader() && leadership() == 0;
     }
 
     @Override
@@ -215,6 +225,7 @@ final class SeatedNode implements Participant {
     @Override
     public long poll() {
         long healthCheckAt = healthCheck.poll(leadership() == 0 ? null : members.memoryGroup());
+        healthCheckAt = Math.min(healthCheckAt, watchForFreeze());
         long next = members.poll();
         if (context.reviewWanted() || context.now() >= reviewAt || gossip.hasNews(standing())) {
             review();
@@ -226,6 +237,18 @@ final class SeatedNode implements Participant {
             return 0;
         }
         return context.reviewWanted() ? 0 : Math.min(next, Math.min(reviewAt, healthCheckAt));
+    }
+
+    /** Returns when to look again. As with a closed connection, an election follows only if a majority agrees. */
+    private long watchForFreeze() {
+        RaftGroup memory = members.memoryGroup();
+        String leader = memory == null || memory.raft.isLeader() ? null : memory.leaderSeat();
+        long now = context.now();
+        if (context.freezes.poll(Objects.requireNonNullElse(leader, ""), now) && leader != null) {
+            LOG.info("{} has fallen silent all at once, as if frozen", leader);
+            members.groups().forEach(group -> group.stopTrusting(leader));
+        }
+        return context.freezes.nextDeadline(now);
     }
 
     @Override
@@ -347,7 +370,8 @@ final class SeatedNode implements Participant {
                 disk.refuses(),
                 context.intervals.silence(),
                 disk.strangers(),
-                disk.reporter.restored());
+                disk.reporter.restored(),
+                disk.rivalHistories.report());
     }
 
     private Testimony testimony() {
@@ -361,6 +385,7 @@ final class SeatedNode implements Participant {
         peers.heard().forEach(Peer::shareConfig);
         peers.keepMoves();
         disk.review();
+        migration.review();
         levelRaiser.review();
         stopGuard.review();
         NodeState own = standing();

@@ -52,6 +52,9 @@ final class StatusView {
         if (disk == null) {
             return node.disk.reporter.obstacle() + absentees() + new DiskWaits(context, node).describe();
         }
+        if (node.disk.rivalHistories.waits()) {
+            return node.disk.rivalHistories.obstacle();
+        }
         if (!context.config().allSeats().contains(context.name())) {
             return "this node has no seat in the cluster";
         }
@@ -103,7 +106,7 @@ final class StatusView {
     }
 
     ClusterStatus status() {
-        ClusterConfig config = context.newestConfig();
+        ClusterConfig config = context.provenConfig();
         Map<String, NodeReport> reports = new TreeMap<>();
         reports.put(context.name(), node.report());
         node.peers.seated().stream()

@@ -16,6 +16,7 @@ import io.twinlog.cluster.messages.Lineage;
 import io.twinlog.cluster.messages.NodeReport;
 import io.twinlog.cluster.messages.NodeState;
 import io.twinlog.cluster.messages.PeerMessage.Beacon;
+import io.twinlog.cluster.messages.Rivalries;
 import io.twinlog.cluster.messages.Sighting;
 import io.twinlog.cluster.messages.Testimony;
 import io.twinlog.cluster.messages.Vouching;
@@ -88,7 +89,8 @@ class WitnessTest {
                 false,
                 context.intervals.silence(),
                 List.of(),
-                false);
+                false,
+                Rivalries.NONE);
         Beacon beacon = new Beacon(
                 "b:1", "a", process, 0, context.process.id(), Long.MAX_VALUE, 0, new byte[0], Lineage.UNKNOWN);
         assertThat(peers.get(OUTVOTED.seat()).take(beacon, report)).isTrue();

@@ -64,7 +64,7 @@ class ProbesTest {
 
     private void pollAfter(long nanos) {
         machine.now += nanos;
-        var _ = follower.poll(0, machine.now);
+        var _ = follower.poll(0, false, machine.now);
     }
 
     private long roundTrip(Probe probe) {

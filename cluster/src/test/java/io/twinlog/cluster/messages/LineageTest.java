@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.cluster.messages.Lineage.Mark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageTest {
     private static final Lineage COMMON = new Lineage(0, List.of(Mark.NONE), 0, Mark.NONE, List.of());
@@ -35,10 +37,38 @@ class LineageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 50})
+    void bothSidesOfAForkFindTheSameDeparturesOrNeitherFindsBoth(int shared) {
+        for (int ours = 1; ours <= 70; ours++) {
+            for (int theirs = 1; theirs <= 70; theirs++) {
+                Lineage one = withResets(afterResets(shared), ours, 1000);
+                Lineage other = withResets(afterResets(shared), theirs, 2000);
+                List<Mark> expected = Math.max(ours, theirs) > 30
+                        ? List.of()
+                        : List.of(new Mark(shared + 1, 1000), new Mark(shared + 1, 2000));
+
+                for (Lineage heard : List.of(Lineage.UNKNOWN, one, one.excerptFor(other))) {
+                    assertThat(departures(one, other.excerptFor(heard))).isEqualTo(expected);
+                }
+            }
+        }
+    }
+
+    private static List<Mark> departures(Lineage one, Lineage other) {
+        return one.departureFrom(other)
+                .flatMap(first -> other.departureFrom(one).map(second -> List.of(first, second)))
+                .orElse(List.of());
+    }
+
     private static Lineage afterResets(int count) {
-        Lineage lineage = COMMON;
-        for (int index = 1; index <= count; index++) {
-            lineage = lineage.followedBy(new Mark(index, index), false);
+        return withResets(COMMON, count, 1);
+    }
+
+    private static Lineage withResets(Lineage before, int count, int firstFingerprint) {
+        Lineage lineage = before;
+        for (int number = 0; number < count; number++) {
+            lineage = lineage.followedBy(new Mark(lineage.through() + 1, firstFingerprint + number), false);
         }
         return lineage;
     }

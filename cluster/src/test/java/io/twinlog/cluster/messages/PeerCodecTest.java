@@ -21,6 +21,7 @@ import io.twinlog.cluster.messages.PeerMessage.Pull;
 import io.twinlog.cluster.messages.PeerMessage.Pulled;
 import io.twinlog.cluster.messages.PeerMessage.WarmUp;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.PeerNetwork;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.raft.Configuration;
@@ -66,6 +67,39 @@ class PeerCodecTest {
                     .withEqualsForType(ByteBuffer::equals, ByteBuffer.class)
                     .isEqualTo(new PeerCodec.Envelope(LEVEL, 11, "n2", message));
         }
+    }
+
+    @Test
+    void andSurvivesCompressionWhichShrinksALargeOneFromLevelSevenOn() {
+        for (PeerMessage message : messages()) {
+            byte[] plain = encode(message);
+            byte[] compressed = compress(LEVEL, message);
+            assertThat(encode(PeerCodec.decode(compressed, LEVEL).message())).isEqualTo(plain);
+            assertThat(compressed.length).isLessThanOrEqualTo(plain.length > 2000 ? plain.length / 2 : plain.length);
+            assertThat(compress(FeatureLevel.RELEASE_0_7, message)).hasSameSizeAs(plain);
+        }
+    }
+
+    @Test
+    void damageToACompressedMessageThrowsNothingButMalformed() {
+        SplittableRandom random = new SplittableRandom(2);
+        byte[] whole =
+                compress(LEVEL, new PeerMessage.Consensus(1, 2, 3, new Message.Append(1, 2, POSITION, ENTRIES, 3)));
+        int refused = 0;
+        for (int i = 0; i < 20_000; i++) {
+            byte[] damaged = Arrays.copyOf(whole, i % 10 == 0 ? 1 + random.nextInt(whole.length) : whole.length);
+            damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+            try {
+                PeerCodec.decode(damaged, LEVEL);
+            } catch (MalformedException expected) {
+                refused++;
+            }
+        }
+        assertThat(refused).isPositive();
+    }
+
+    private static byte[] compress(int level, PeerMessage message) {
+        return PeerNetwork.join(PeerCodec.encodeCompressed(level, 11, "n2", message));
     }
 
     @Test
@@ -137,7 +171,10 @@ class PeerCodecTest {
                 true,
                 5_000_000_000L,
                 List.of("n4"),
-                true);
+                true,
+                new Rivalries(
+                        List.of(new Rivalries.Verdict(new Lineage.Mark(18, 19), new Lineage.Mark(14, -15), 2)),
+                        List.of(new Lineage.Mark(16, 17))));
     }
 
     private static List<PeerMessage> messages() {
@@ -161,6 +198,8 @@ class PeerCodecTest {
                                 2,
                                 List.of(new Route(MEMBER, List.of(new Route(MEMBER, List.of()))))),
                         new Message.Forward(1, MEMBER, 2, 3, 4),
+                        new Message.ReadQuestion(1, 2),
+                        new Message.ReadAnswer(1, 2, 3),
                         new Message.Missing(1, 2))
                 .map(message -> new Consensus(5, 6, 7, message));
         Stream<PeerMessage> others = Stream.of(

@@ -94,10 +94,12 @@ public final class ClientOptions {
 
     /** Empty if none was given. */
     public String token() {
+        return tokenFile == null ? System.getenv().getOrDefault("TWINLOG_TOKEN", "") : readToken(tokenFile);
+    }
+
+    public static String readToken(Path file) {
         try {
-            return tokenFile == null
-                    ? System.getenv().getOrDefault("TWINLOG_TOKEN", "")
-                    : Files.readString(tokenFile).strip();
+            return Files.readString(file).strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

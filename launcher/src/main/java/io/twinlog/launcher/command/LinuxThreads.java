@@ -3,6 +3,7 @@ package io.twinlog.launcher.command;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.twinlog.server.transport.ThreadTimes;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,6 +15,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -35,26 +37,38 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     private static final MethodHandle SYSTEM_CALL = Linker.nativeLinker()
             .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
+    /** Reading every name each time took a busy core for 3 ms. A new thread still has its parent's, so each is read twice. */
+    private Map<Integer, String> settledNames = Map.of();
+
+    private Map<Integer, String> lastNames = Map.of();
+
     @Override
     public Map<Integer, String> names() throws IOException {
         Map<Integer, String> names = new TreeMap<>();
         try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASKS)) {
             for (Path task : tasks) {
                 try {
-                    String name = Files.readString(task.resolve("comm")).strip();
-                    names.put(Integer.valueOf(task.getFileName().toString()), name);
+                    int thread = Integer.parseInt(task.getFileName().toString());
+                    String settled = settledNames.get(thread);
+                    names.put(
+                            thread,
+                            settled != null
+                                    ? settled
+                                    : Files.readString(task.resolve("comm")).strip());
                 } catch (IOException ended) {
                     // The thread has ended since it was listed.
                 }
             }
         }
+        settledNames = new HashMap<>(names);
+        settledNames.entrySet().retainAll(lastNames.entrySet());
+        lastNames = names;
         return names;
     }
 
     @Override
-    public ThreadTuner.Times times(int thread) throws IOException {
-        String[] fields = Files.readString(TASKS.resolve(thread + "/schedstat")).split(" ", -1);
-        return new ThreadTuner.Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+    public ThreadTimes times(int thread) throws IOException {
+        return ThreadTimes.read(TASKS.resolve(Integer.toString(thread)));
     }
 
     @Override

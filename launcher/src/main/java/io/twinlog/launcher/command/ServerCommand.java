@@ -49,7 +49,8 @@ public final class ServerCommand implements Callable<Integer> {
     private final CompletableFuture<Boolean> mayGo = new CompletableFuture<>();
 
     /** Call this first in {@code main}. Until the node runs, a signal to stop has nothing to wait for. */
-    public static void obeyEarlySignals() throws ReflectiveOperationException {
+    public static void prepareProcess() throws ReflectiveOperationException {
+        Libraries.begin();
         StopSignals.handle(() -> Runtime.getRuntime().halt(0), () -> {});
     }
 
@@ -80,7 +81,7 @@ public final class ServerCommand implements Callable<Integer> {
             while (!server.onLoop(Node::ready).join()) {
                 Thread.sleep(READY_POLL);
             }
-            StartupWarmup.warmUp();
+            StartupWarmup.warmUp(server.background());
         }
         new CountDownLatch(1).await();
         return 0;
@@ -95,6 +96,7 @@ public final class ServerCommand implements Callable<Integer> {
                     return true;
                 });
             }
+            Libraries.await();
             return options.toSettings();
         }
     }

@@ -7,7 +7,7 @@ public final class ServerMain {
     private ServerMain() {}
 
     public static void main(String[] arguments) throws ReflectiveOperationException {
-        ServerCommand.obeyEarlySignals();
+        ServerCommand.prepareProcess();
         System.exit(new CommandLine(new ServerCommand()).setExpandAtFiles(false).execute(arguments));
     }
 }

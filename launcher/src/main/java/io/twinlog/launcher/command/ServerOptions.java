@@ -68,7 +68,7 @@ final class ServerOptions {
             names = "--workers",
             paramLabel = "N",
             description =
-                    "The most threads that run calls beside the loop. Default: three for every eight cores, from 3 to 12, and fewer than the cores.")
+                    "The most threads that run calls beside the loop. Default: one fewer than the cores, and at most 12.")
     private int workers = WorkerThreads.countForThisMachine();
 
     @Option(
@@ -94,6 +94,7 @@ final class ServerOptions {
             names = "--delivery",
             paramLabel = "HOW",
             description = "How a leader sends the memory log: direct, rotating, or auto to choose by load."
+                    + " compressed is auto with fewer bytes between racks."
                     + " Default: auto, or direct on loopback.")
     private @Nullable String delivery;
 

@@ -1,5 +1,6 @@
 package io.twinlog.launcher.command;
 
+import io.twinlog.server.transport.ThreadTimes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,13 +32,11 @@ final class ThreadTuner {
     /** A compiler starves if it waits this many times as long as it runs. */
     private static final int STARVED = 25;
 
-    record Times(long runningNanos, long waitingNanos) {}
-
     /** Threads go by the kernel's numbers. */
     interface Scheduler {
         Map<Integer, String> names() throws IOException;
 
-        Times times(int thread) throws IOException;
+        ThreadTimes times(int thread) throws IOException;
 
         /** Those that the process may use. */
         BitSet cores();
@@ -49,8 +48,9 @@ final class ThreadTuner {
 
     private final Scheduler scheduler;
     private final List<Integer> carriers = new ArrayList<>();
-    private final Map<Integer, Times> lastTimes = new HashMap<>();
+    private final Map<Integer, ThreadTimes> lastTimes = new HashMap<>();
     private final Set<Integer> loweredCompilers = new HashSet<>();
+    private final Map<Integer, BitSet> confinements = new HashMap<>();
     private long lastNanos;
     private boolean pinned;
 
@@ -74,6 +74,9 @@ final class ThreadTuner {
     void review(long nowNanos) {
         try {
             if (carriers.isEmpty()) {
+                // The first call of the kernel loads classes that undo much compiled code, so it must not wait for a
+                // failover.
+                scheduler.cores();
                 scheduler.names().forEach((thread, name) -> {
                     if (name.equals("loop") || name.startsWith("worker-")) {
                         carriers.add(thread);
@@ -87,11 +90,11 @@ final class ThreadTuner {
         lastNanos = nowNanos;
     }
 
-    private Times sinceLastReview(int thread) throws IOException {
-        Times now = scheduler.times(thread);
-        Times before = lastTimes.getOrDefault(thread, now);
+    private ThreadTimes sinceLastReview(int thread) throws IOException {
+        ThreadTimes now = scheduler.times(thread);
+        ThreadTimes before = lastTimes.getOrDefault(thread, now);
         lastTimes.put(thread, now);
-        return new Times(now.runningNanos - before.runningNanos, now.waitingNanos - before.waitingNanos);
+        return now.since(before);
     }
 
     private void measure(long elapsedNanos) throws IOException {
@@ -99,10 +102,10 @@ final class ThreadTuner {
         long runningNanos = 0;
         long waitingNanos = 0;
         for (int thread : carriers) {
-            Times times = sinceLastReview(thread);
-            busy &= times.runningNanos > BUSY * elapsedNanos;
-            runningNanos += times.runningNanos;
-            waitingNanos += times.waitingNanos;
+            ThreadTimes times = sinceLastReview(thread);
+            busy &= times.runningNanos() > BUSY * elapsedNanos;
+            runningNanos += times.runningNanos();
+            waitingNanos += times.waitingNanos();
         }
         // Under a quota the process may use more cores than it has threads, and shares them with others.
         boolean pins = busy && scheduler.cores().cardinality() == carriers.size();
@@ -123,8 +126,8 @@ final class ThreadTuner {
         lastTimes.keySet().retainAll(live);
         boolean starving = false;
         for (int thread : loweredCompilers) {
-            Times times = sinceLastReview(thread);
-            starving |= times.waitingNanos > Math.max(BUSY * elapsedNanos, STARVED * (double) times.runningNanos);
+            ThreadTimes times = sinceLastReview(thread);
+            starving |= times.waitingNanos() > Math.max(BUSY * elapsedNanos, STARVED * (double) times.runningNanos());
         }
         return starving;
     }
@@ -133,15 +136,22 @@ final class ThreadTuner {
     private void place(Set<Integer> threads, int pinnedCores) {
         BitSet all = scheduler.cores();
         int[] cores = all.stream().limit(pinnedCores).toArray();
+        confinements.keySet().retainAll(threads);
         for (int thread : threads) {
             if (cores.length > 0 && carriers.contains(thread)) {
                 BitSet own = new BitSet();
                 own.set(cores[Math.min(carriers.indexOf(thread), cores.length - 1)]);
-                scheduler.confine(thread, own);
+                confine(thread, own);
             } else {
                 // A thread that a pinned one has started is pinned too.
-                scheduler.confine(thread, all);
+                confine(thread, all);
             }
+        }
+    }
+
+    private void confine(int thread, BitSet cores) {
+        if (!cores.equals(confinements.put(thread, cores))) {
+            scheduler.confine(thread, cores);
         }
     }
 

@@ -2,7 +2,7 @@ package io.twinlog.launcher.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.launcher.command.ThreadTuner.Times;
+import io.twinlog.server.transport.ThreadTimes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -22,7 +22,7 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     private static final String ALL = "{3, 4, 5}";
 
     private final BitSet cores = new BitSet();
-    private final Map<Integer, Times> times = new HashMap<>();
+    private final Map<Integer, ThreadTimes> times = new HashMap<>();
     private final Map<Integer, String> confined = new HashMap<>();
     private final Set<Integer> lowered = new HashSet<>();
     private final ThreadTuner tuner = new ThreadTuner(this);
@@ -37,8 +37,10 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     /** Times are in percent of a period. */
     private void run(int waiting, int... running) {
         for (int thread = 1; thread <= running.length; thread++) {
-            Times before = times(thread);
-            times.put(thread, new Times(before.runningNanos() + running[thread - 1], before.waitingNanos() + waiting));
+            ThreadTimes before = times(thread);
+            times.put(
+                    thread,
+                    new ThreadTimes(before.runningNanos() + running[thread - 1], before.waitingNanos() + waiting));
         }
         now += 100;
         tuner.review(now);
@@ -70,15 +72,15 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     void aCompilerThatTheCallsStarveIsLeftACoreForOnePeriod() {
         run(5, 70, 70, 70);
         run(5, 70, 70, 70);
-        times.put(COMPILER, new Times(5, 95));
+        times.put(COMPILER, new ThreadTimes(5, 95));
         run(5, 95, 95, 95);
         assertThat(confined).containsEntry(3, "{5}");
 
-        times.put(COMPILER, new Times(7, 193));
+        times.put(COMPILER, new ThreadTimes(7, 193));
         run(1, 99, 99, 99);
         assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{4}", COMPILER, ALL, 5, ALL));
 
-        times.put(COMPILER, new Times(9, 291));
+        times.put(COMPILER, new ThreadTimes(9, 291));
         run(33, 99, 50, 50);
         assertThat(confined).containsEntry(3, "{5}");
     }
@@ -118,8 +120,8 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Override
-    public Times times(int thread) {
-        return times.getOrDefault(thread, new Times(0, 0));
+    public ThreadTimes times(int thread) {
+        return times.getOrDefault(thread, new ThreadTimes(0, 0));
     }
 
     @Override

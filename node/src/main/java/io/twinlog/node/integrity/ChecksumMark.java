@@ -19,14 +19,8 @@ sealed interface ChecksumMark {
     record Routine(
             Slice slice, ChecksumSample memory, @Nullable ChecksumSample disk) implements ChecksumMark {}
 
-    /**
-     * One step of a full comparison. They are numbered from zero.
-     *
-     * @param wantsOrigins false if the lock manager runs release 0.5
-     * @param coversAll whether the schema and the change log are compared too, which nodes do from feature level 6
-     */
-    record Step(long verification, long number, Slice slice, boolean last, boolean wantsOrigins, boolean coversAll)
-            implements ChecksumMark {}
+    /** One step of a full comparison. They are numbered from zero. */
+    record Step(long verification, long number, Slice slice, boolean last) implements ChecksumMark {}
 
     default byte[] encode() {
         ByteSink out = new ByteSink();
@@ -43,7 +37,8 @@ sealed interface ChecksumMark {
                         .write(out.writeByte(STEP)
                                 .writeLong(step.verification())
                                 .writeVarLong(step.number()));
-                out.writeBoolean(step.last()).writeBoolean(step.wantsOrigins()).writeBoolean(step.coversAll());
+                // Release 0.7 tells its origins, and compares the schema and the change log, only if these two say so.
+                out.writeBoolean(step.last()).writeBoolean(true).writeBoolean(true);
             }
         }
         return out.toByteArray();
@@ -56,14 +51,7 @@ sealed interface ChecksumMark {
             case ROUTINE ->
                 new Routine(
                         Slice.decode(in), ChecksumSample.read(in), in.hasRemaining() ? ChecksumSample.read(in) : null);
-            case STEP ->
-                new Step(
-                        in.readLong(),
-                        in.readVarLong(),
-                        Slice.decode(in),
-                        in.readBoolean(),
-                        in.hasRemaining() && in.readBoolean(),
-                        in.hasRemaining() && in.readBoolean());
+            case STEP -> new Step(in.readLong(), in.readVarLong(), Slice.decode(in), in.readBoolean());
             default -> throw new MalformedException("the memory log has a mark of kind " + kind);
         };
     }

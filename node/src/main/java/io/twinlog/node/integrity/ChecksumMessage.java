@@ -8,7 +8,6 @@ import io.twinlog.transactions.state.TableRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What nodes tell each other about their checksums. */
 sealed interface ChecksumMessage {
@@ -17,13 +16,10 @@ sealed interface ChecksumMessage {
 
     int QUESTION = 0;
     int ANSWER = 1;
-    int FINDINGS = 2;
     int VERDICT = 3;
+    int FINDINGS = 4;
 
-    /** Only for a lock manager that asks for it. Release 0.5 passes over an answer's origin and a verdict's scope. */
-    int FINDINGS_WITH_ORIGINS = 4;
-
-    /** An appeal is sent as a verdict with this id. No comparison has it, so release 0.5 takes no notice. */
+    /** An appeal is sent as a verdict with this id. No comparison has it. */
     long APPEAL = 0;
 
     /** Likewise. */
@@ -35,7 +31,7 @@ sealed interface ChecksumMessage {
     record Question(ChecksumSample reading) implements ChecksumMessage {}
 
     /** @param origin see {@link Origins} */
-    record Answer(ChecksumSample reading, @Nullable String origin) implements ChecksumMessage {}
+    record Answer(ChecksumSample reading, String origin) implements ChecksumMessage {}
 
     /** Asks the lock manager for a full comparison. */
     record Appeal() implements ChecksumMessage {}
@@ -64,14 +60,14 @@ sealed interface ChecksumMessage {
             Stage stage,
             long progress,
             long divergences,
-            @Nullable String memoryOrigin,
-            @Nullable String diskOrigin,
+            String memoryOrigin,
+            String diskOrigin,
             Map<TableRef, RowDigest> digests)
             implements ChecksumMessage {}
 
     /** What a full comparison has shown. */
     enum Scope {
-        /** Too few seats were compared, or the result was not recorded. Release 0.5 records none. */
+        /** Too few seats were compared, or the result was not recorded. */
         PARTIAL,
         /** A majority was compared, and every difference is recorded as a dispute. */
         RECORDED,
@@ -82,7 +78,7 @@ sealed interface ChecksumMessage {
     /**
      * Ends a full comparison. It lists the tables for which the receiver is to be rebuilt.
      *
-     * @param notedBy a position of the memory log by which the disputes were noted. Release 0.6 gives none, and passes over it
+     * @param notedBy a position of the memory log by which the disputes were noted
      */
     record Verdict(long verification, List<TableRef> differing, Scope scope, long notedBy) implements ChecksumMessage {}
 
@@ -92,9 +88,7 @@ sealed interface ChecksumMessage {
             case Question question -> question.reading().write(out.writeByte(QUESTION));
             case Answer answer -> {
                 answer.reading().write(out.writeByte(ANSWER));
-                if (answer.origin() != null) {
-                    out.writeString(answer.origin());
-                }
+                out.writeString(answer.origin());
             }
             case Appeal _ -> out.writeByte(VERDICT).writeLong(APPEAL).writeList(List.of(), TableRef::write);
             case Invalidate(Storage storage) ->
@@ -102,15 +96,11 @@ sealed interface ChecksumMessage {
                         .writeLong(storage == Storage.DISK ? INVALIDATE_DISK : INVALIDATE_MEMORY)
                         .writeList(List.of(), TableRef::write);
             case Findings findings -> {
-                out.writeByte(findings.diskOrigin() == null ? FINDINGS : FINDINGS_WITH_ORIGINS)
-                        .writeLong(findings.verification())
-                        .writeString(findings.node());
+                out.writeByte(FINDINGS).writeLong(findings.verification()).writeString(findings.node());
                 out.writeByte(findings.stage().ordinal())
                         .writeVarLong(findings.progress())
                         .writeVarLong(findings.divergences());
-                if (findings.memoryOrigin() != null && findings.diskOrigin() != null) {
-                    out.writeString(findings.memoryOrigin()).writeString(findings.diskOrigin());
-                }
+                out.writeString(findings.memoryOrigin()).writeString(findings.diskOrigin());
                 findings.digests().forEach((table, digest) -> {
                     table.write(out);
                     out.writeVarLong(digest.rows()).writeLong(digest.sum());
@@ -131,16 +121,16 @@ sealed interface ChecksumMessage {
         int kind = in.readByte();
         return switch (kind) {
             case QUESTION -> new Question(ChecksumSample.read(in));
-            case ANSWER -> new Answer(ChecksumSample.read(in), in.hasRemaining() ? in.readString() : null);
-            case FINDINGS, FINDINGS_WITH_ORIGINS ->
+            case ANSWER -> new Answer(ChecksumSample.read(in), in.readString());
+            case FINDINGS ->
                 new Findings(
                         in.readLong(),
                         in.readString(),
                         in.readEnum(Stage.values()),
                         in.readVarLong(),
                         in.readVarLong(),
-                        kind == FINDINGS ? null : in.readString(),
-                        kind == FINDINGS ? null : in.readString(),
+                        in.readString(),
+                        in.readString(),
                         readDigests(in));
             case VERDICT -> {
                 Verdict verdict = new Verdict(

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Counts the seats' values by witness. Seats that agree and have one origin are one witness. */
 final class ChecksumVote<T> {
@@ -13,19 +12,14 @@ final class ChecksumVote<T> {
     static final String UNKNOWN_ORIGIN = "";
 
     private final Map<T, List<String>> origins = new LinkedHashMap<>();
-    private final int seats;
     private int absent;
-    private boolean originsKnown = true;
 
     ChecksumVote(int seats) {
-        this.seats = seats;
         absent = seats;
     }
 
-    /** @param origin null if the seat runs release 0.5, which does not know whether it has a copy */
-    void add(T value, @Nullable String origin) {
-        origins.computeIfAbsent(value, _ -> new ArrayList<>()).add(origin == null ? UNKNOWN_ORIGIN : origin);
-        originsKnown &= origin != null;
+    void add(T value, String origin) {
+        origins.computeIfAbsent(value, _ -> new ArrayList<>()).add(origin);
         absent--;
     }
 
@@ -41,16 +35,12 @@ final class ChecksumVote<T> {
         return origins.getOrDefault(value, List.of()).size();
     }
 
-    /**
-     * The value that at least two witnesses have, if they are a majority whatever the absent seats would say. Seats that tell
-     * no origin may all be independent, so beside them it takes a majority of the seats too.
-     */
+    /** The value that at least two witnesses have, if they are a majority whatever the absent seats would say. */
     Optional<T> winner() {
         long all = absent
                 + origins.values().stream().mapToLong(ChecksumVote::witnesses).sum();
         return origins.entrySet().stream()
                 .filter(side -> witnesses(side.getValue()) > Math.max(1, all / 2))
-                .filter(side -> originsKnown || side.getValue().size() > seats / 2)
                 .map(Map.Entry::getKey)
                 .findFirst();
     }

@@ -219,9 +219,6 @@ final class Comparison {
             return "it differs from the right seats, and is being rebuilt";
         } else if (undecided.containsKey(node)) {
             return "no majority of independent copies agrees (" + undecided.get(node) + "), so none is rebuilt."
-                    + (finished().anyMatch(found -> found.diskOrigin() == null)
-                            ? " A node of release 0.5 counts as a copy."
-                            : "")
                     + " Bring back any absent seat, or name the right one with --trust";
         } else if (!outvoted.containsKey(node)) {
             return "";
@@ -235,13 +232,14 @@ final class Comparison {
     private VerifyReport.NodeResult resultOf(String node, String unfinished) {
         ChecksumMessage.Findings found = findings.get(node);
         if (found == null) {
-            return new VerifyReport.NodeResult(node, VerifyReport.Outcome.NOT_COMPARED, "it did not answer", 0);
+            String why = unfinished.equals(VerifyReport.FAILOVER) ? unfinished : "it did not answer";
+            return new VerifyReport.NodeResult(node, VerifyReport.Outcome.NOT_COMPARED, why, 0);
         }
         boolean differs = found.stage() == ChecksumMessage.Stage.DIVERGED
                 || tables.stream().anyMatch(table -> table.differing().contains(node));
         String detail = switch (found.stage()) {
             case READING -> unfinished;
-            case SPOILED -> "it was catching up, or its tables were replaced";
+            case SPOILED -> VerifyReport.CATCHING_UP;
             case DIVERGED -> "its checksum differed from a majority's, and it is being rebuilt";
             case FINISHED -> fateOf(node);
         };

@@ -28,13 +28,16 @@ public final class DiskChecksum implements DiskMachine {
     /** The first byte of a mark. The engine's own commands begin with a small number. */
     private static final byte MARK = (byte) 0xFF;
 
+    /** The same for that of a routine comparison. It belongs to feature level 7. */
+    private static final byte ROUTINE_MARK = (byte) 0xFE;
+
     private static final int REMEMBERED_CHANGES = 4096;
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
     /** Told of the things that a full comparison must know of. */
     interface Listener {
         /** The table store has been given the writes of every earlier entry, and of no later one. */
-        void onDiskMark(long verification);
+        void onDiskMark(long verification, boolean routine);
 
         void onDiskUnloaded();
 
@@ -63,7 +66,15 @@ public final class DiskChecksum implements DiskMachine {
         return new ByteSink().writeByte(MARK).writeLong(verification).toByteArray();
     }
 
-    /** Replaces the disputes. Release 0.5 takes it for a plain mark. */
+    static byte[] routineMark(long verification) {
+        return new ByteSink().writeByte(ROUTINE_MARK).writeLong(verification).toByteArray();
+    }
+
+    private static boolean isMark(byte firstByte) {
+        return firstByte == MARK || firstByte == ROUTINE_MARK;
+    }
+
+    /** Replaces the disputes. */
     static byte[] command(Disputes next) {
         return next.write(new ByteSink().writeRaw(mark(0))).toByteArray();
     }
@@ -79,7 +90,7 @@ public final class DiskChecksum implements DiskMachine {
 
     @Override
     public List<byte[]> rowsWrittenBy(byte[] command) {
-        return command[0] == MARK ? List.of() : engine.rowsWrittenBy(command);
+        return isMark(command[0]) ? List.of() : engine.rowsWrittenBy(command);
     }
 
     @Override
@@ -166,14 +177,14 @@ public final class DiskChecksum implements DiskMachine {
 
     @Override
     public boolean beginsBatch(byte firstByte) {
-        return firstByte == MARK;
+        return isMark(firstByte);
     }
 
     @Override
     public void apply(long index, byte[] command, WriteBatch effects) {
         int before = effects.changes().size();
-        if (command[0] == MARK) {
-            applyMark(index, new ByteSource(command, 1, command.length - 1), effects);
+        if (isMark(command[0])) {
+            applyMark(index, new ByteSource(command), effects);
         } else {
             engine.apply(index, command, effects);
         }
@@ -194,6 +205,16 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Override
+    public long lowestEpoch(long clusterId) {
+        return engine.lowestEpoch(clusterId);
+    }
+
+    @Override
+    public long sharedId(long clusterId) {
+        return engine.sharedId(clusterId);
+    }
+
+    @Override
     public void survive(List<StoredRow> state, long index, WriteBatch effects) {
         engine.survive(state, index, effects);
     }
@@ -205,6 +226,7 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     private void applyMark(long index, ByteSource mark, WriteBatch effects) {
+        boolean routine = (byte) mark.readByte() == ROUTINE_MARK;
         long verification = mark.readLong();
         if (mark.hasRemaining()) {
             replaceDisputes(Disputes.read(mark), effects);
@@ -213,7 +235,7 @@ public final class DiskChecksum implements DiskMachine {
             store(index, 0, effects);
         }
         if (verification != 0 && listener != null) {
-            listener.onDiskMark(verification);
+            listener.onDiskMark(verification, routine);
         }
     }
 

@@ -138,8 +138,9 @@ final class DivergenceDetector {
         return divergences;
     }
 
-    IntegrityStatus status() {
-        return new IntegrityStatus(comparisons, divergences, lastDivergence, doubts.isDisputed(), doubts.waitingFor());
+    IntegrityStatus status(long diskComparisons) {
+        return new IntegrityStatus(
+                comparisons, diskComparisons, divergences, lastDivergence, doubts.isDisputed(), doubts.waitingFor());
     }
 
     static String label(Storage storage) {

@@ -4,7 +4,6 @@ import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.replica.Engine;
 import io.twinlog.ports.Clock;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.Storage;
 import io.twinlog.transactions.state.Disputes;
@@ -93,22 +92,9 @@ final class DivergenceEvidence {
     boolean onUndecided(Storage storage) {
         boolean news = !isUndecided(storage);
         suspect(storage);
-        if (news && !isRecorded(storage) && logs.featureLevel() < FeatureLevel.RELEASE_0_6) {
-            withholdUntilCompared(storage);
-        }
         unrecorded |= !isRecorded(storage);
         undecidedUntil.put(storage, clock.nowNanos() + UNDECIDED_NANOS);
         return news;
-    }
-
-    /** For a difference that may go unrecorded for long, because the lock manager runs release 0.5. */
-    void withholdUntilCompared(Storage storage) {
-        if (storage == Storage.DISK) {
-            origins.suspectDisk();
-        } else {
-            suspected.add(storage);
-        }
-        unrecorded = true;
     }
 
     /** A full comparison found a difference, and lost the lead before that was recorded. */
@@ -139,6 +125,10 @@ final class DivergenceEvidence {
 
     boolean isDisputed(Storage storage) {
         return isUndecided(storage) || disputesOf(storage).anyMatch(Dispute::tied);
+    }
+
+    boolean hasDisputes() {
+        return !standing.isEmpty();
     }
 
     boolean isDisputed() {
@@ -223,10 +213,7 @@ final class DivergenceEvidence {
 
     private String explain(Storage storage, String why) {
         return logs.name() + " withholds its " + DivergenceDetector.label(storage)
-                + " tables until they have been compared, because " + why
-                + (logs.featureLevel() < FeatureLevel.RELEASE_0_6
-                        ? ". A lock manager of release 0.5 cannot end this wait, so upgrade that node first"
-                        : "");
+                + " tables until they have been compared, because " + why;
     }
 
     private String explain(Dispute dispute, String table) {

@@ -3,6 +3,7 @@ package io.twinlog.node.integrity;
 import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.replica.Engine;
+import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.Ports;
@@ -10,6 +11,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.LinkedHashMap;
@@ -41,18 +43,21 @@ public final class Integrity {
     private final Origins origins;
     private final DivergenceEvidence doubts;
     private final VerificationScheduler verifications;
+    private final SchemaCheck schemas;
     private final boolean hasDisk;
     private final Checksums checksums;
     private final DivergenceDetector judge;
     private final LinkedHashMap<Long, VerificationScan> surveys = new LinkedHashMap<>();
     private final Set<ChecksumMessage.Verdict> verdicts = new LinkedHashSet<>();
     private @Nullable MarkWriter marker;
+    private RoutineComparisons routines;
     private @Nullable Verification verification;
+    private long diskComparisons;
     private long dueAt = Long.MIN_VALUE;
     private long appealAt = Long.MIN_VALUE;
     private long reportAt = Long.MIN_VALUE;
 
-    public Integrity(Logs logs, Ports ports, boolean hasDisk, DiskChecksum disk, Engine engine) {
+    public Integrity(Logs logs, Ports ports, boolean hasDisk, DiskChecksum disk, DiskState state, Engine engine) {
         this.logs = logs;
         this.ports = ports;
         this.hasDisk = hasDisk;
@@ -61,17 +66,20 @@ public final class Integrity {
         this.origins = new Origins(logs, ports.tableStore(), checksums);
         this.doubts = new DivergenceEvidence(logs, ports.clock(), engine, disk, origins);
         this.verifications = new VerificationScheduler(ports.random());
+        this.routines = new RoutineComparisons(logs);
+        this.schemas = new SchemaCheck(engine, state);
         this.judge = new DivergenceDetector(
                 logs, ports.clock(), checksums, origins, doubts, () -> endSurveys(ChecksumMessage.Stage.DIVERGED));
         disk.listen(new DiskChecksum.Listener() {
             @Override
-            public void onDiskMark(long id) {
-                survey(id).readDisk(ports.tableStore());
+            public void onDiskMark(long id, boolean routine) {
+                survey(id).readDisk(ports.tableStore(), routine);
             }
 
             @Override
             public void onDiskUnloaded() {
                 judge.forget(Storage.DISK);
+                schemas.onCompared(null);
                 endSurveys(ChecksumMessage.Stage.SPOILED);
             }
 
@@ -95,7 +103,7 @@ public final class Integrity {
     }
 
     public IntegrityStatus status() {
-        return judge.status();
+        return judge.status(diskComparisons);
     }
 
     public boolean mayMemoryBeCopied() {
@@ -134,7 +142,7 @@ public final class Integrity {
         joined.whenDone(done);
     }
 
-    /** One that only an appeal began is given up, since the caller wants the tables as they are now. */
+    /** One that no caller began is given up, since the caller wants the tables as they are now. */
     private Verification verificationToJoin() {
         long now = ports.clock().nowNanos();
         MarkWriter current = currentMarker(now);
@@ -142,14 +150,37 @@ public final class Integrity {
             throw ErrorCode.UNAVAILABLE.failure("only the lock manager can verify, and this node is not it");
         }
         wake();
-        if (verification == null
-                || !verification.isRunning()
-                || !(verification.hasCallers() || verification.isJudged())) {
-            VerificationScan own = survey(ports.random().nextLong() | 1);
-            verification =
-                    new Verification(logs, current, doubts, own, engine.memory().schema(), now);
-        }
+        Verification running = running();
+        return running != null && !running.routine && (running.hasCallers() || running.isJudged())
+                ? running
+                : begin(current, false, now);
+    }
+
+    private @Nullable Verification running() {
+        return verification != null && verification.isRunning() ? verification : null;
+    }
+
+    private Verification begin(MarkWriter current, boolean routine, long now) {
+        VerificationScan own = survey(ports.random().nextLong() | 1);
+        routines.onBegun(now);
+        verification = new Verification(logs, current, doubts, own, engine.memory(), routine, now);
         return verification;
+    }
+
+    /** Returns whether it began one. A node's appeal ends a routine comparison, since that may take hours. */
+    private boolean beginIfDue(MarkWriter current, long now) {
+        Verification running = running();
+        if ((running == null || (running.routine && !running.isJudged())) && verifications.takeDue(now)) {
+            var _ = begin(current, false, now);
+            return true;
+        }
+        // Without the memory tables, it would take their disputes for settled.
+        if (routines.isDue(now) && running == null && !doubts.hasDisputes()) {
+            Coverage.ROUTINE_COMPARISON_BEGUN.mark();
+            var _ = begin(current, true, now);
+            return true;
+        }
+        return false;
     }
 
     /** Call this while the memory tables are whole and stand exactly at the mark. */
@@ -242,6 +273,7 @@ public final class Integrity {
         dueAt = now + MarkWriter.BUSY_PERIOD_NANOS;
         long divergences = judge.divergences();
         long wait = judge.poll(now);
+        surveys.values().forEach(survey -> survey.poll(now));
         report(now);
         for (ChecksumMessage.Verdict verdict : List.copyOf(verdicts)) {
             if (!awaitsNote(verdict)) {
@@ -256,6 +288,7 @@ public final class Integrity {
         }
         doubts.review();
         origins.seekAgreement(now);
+        checkSchema();
         appeal(now);
         MarkWriter current = currentMarker(now);
         boolean marked = current != null && current.poll(now);
@@ -264,11 +297,8 @@ public final class Integrity {
         } else if (engine.isWhole() && !judge.isInquiring()) {
             marked |= current.invalidate(doubts.invalidations.owed());
         }
-        if (current != null
-                && engine.isWhole()
-                && (verification == null || !verification.isRunning())
-                && verifications.takeDue(now)) {
-            var _ = verificationToJoin();
+        if (current != null && engine.isWhole()) {
+            marked |= beginIfDue(current, now);
         }
         if (verification != null && verification.isRunning()) {
             boolean judged = verification.isJudged();
@@ -277,6 +307,7 @@ public final class Integrity {
             marked |= verification.isJudged() && !judged;
             if (!verification.isRunning()) {
                 verifications.onComparisonEnded(now);
+                routines.onEnded(now);
                 reportAtOnce();
             }
         }
@@ -287,8 +318,19 @@ public final class Integrity {
         return marked || judge.divergences() != divergences || dueAt <= now ? 0 : dueAt - now;
     }
 
+    /** The steps to a new feature level write the schema in use to every disk, so they wait until it is known to be right. */
+    private void checkSchema() {
+        if (hasDisk && engine.isWhole()) {
+            schemas.poll();
+            logs.holdLevel(schemas.differs());
+            if (logs.leadership() != 0) {
+                schemas.repair();
+            }
+        }
+    }
+
     private void appeal(long now) {
-        if (now < appealAt || !doubts.wantsComparison()) {
+        if (now < appealAt || !(doubts.wantsComparison() || schemas.wantsComparison())) {
             return;
         }
         appealAt = now + REPORT_PERIOD_NANOS;
@@ -310,6 +352,7 @@ public final class Integrity {
             marker = null;
         } else if (marker == null || marker.leadership != logs.leadership()) {
             marker = new MarkWriter(logs, ports.random(), engine, doubts, checksums, this::wake, now);
+            routines = new RoutineComparisons(logs);
         }
         return marker;
     }
@@ -352,16 +395,16 @@ public final class Integrity {
         }
         if (survey.stands() && !verdict.differing().isEmpty()) {
             boolean onDisk = verdict.differing().stream().anyMatch(TableRef::onDisk);
-            Storage storage = onDisk ? Storage.DISK : Storage.MEMORY;
-            if (hasDisk && verdict.scope() == ChecksumMessage.Scope.PARTIAL) {
-                // It comes from release 0.5, which lets a copy vote with its source.
-                verdict.differing().stream().map(TableRef::storage).distinct().forEach(doubts::withholdUntilCompared);
-            } else {
-                judge.convict(storage, FULL_COMPARISON);
-            }
+            judge.convict(onDisk ? Storage.DISK : Storage.MEMORY, FULL_COMPARISON);
         } else if (survey.stands() && verdict.scope() != ChecksumMessage.Scope.PARTIAL) {
-            origins.onCompared(verdict.scope() == ChecksumMessage.Scope.CLEAN);
-            doubts.onCompared(verdict.scope() == ChecksumMessage.Scope.CLEAN);
+            boolean clean = verdict.scope() == ChecksumMessage.Scope.CLEAN;
+            diskComparisons += hasDisk ? 1 : 0;
+            schemas.onCompared(survey.schema());
+            origins.onDiskCompared(clean);
+            if (!survey.isRoutine()) {
+                origins.onMemoryCompared(clean);
+                doubts.onCompared(clean);
+            }
         }
         survey.end(ChecksumMessage.Stage.SPOILED);
     }

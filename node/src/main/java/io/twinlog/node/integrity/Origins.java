@@ -47,12 +47,6 @@ final class Origins {
         return disk.suspect();
     }
 
-    /** It lasts through restarts, until a full comparison. */
-    void suspectDisk() {
-        disk = new Provenance(disk.origin(), true);
-        tables.write(Provenance.markSuspect(), true, () -> {});
-    }
-
     void readDisk(Runnable done) {
         long load = ++loads;
         disk = UNREAD;
@@ -70,12 +64,15 @@ final class Origins {
     }
 
     /** @param clean whether all seats were the same */
-    void onCompared(boolean clean) {
+    void onMemoryCompared(boolean clean) {
+        memoryCopied &= !clean;
+    }
+
+    void onDiskCompared(boolean clean) {
         if (disk.suspect()) {
             disk = new Provenance(disk.origin(), false);
             tables.write(Provenance.clearSuspect(), true, () -> {});
         }
-        memoryCopied &= !clean;
         if (clean && !disk.equals(UNREAD) && !disk.origin().equals(logs.name())) {
             disk = new Provenance(logs.name(), false);
             tables.write(Provenance.setOrigin(logs.name()), true, () -> {});

@@ -18,6 +18,8 @@ final class TableNames {
         names.put(TableRef.CHANGE_LOG, "(change log)");
         names.put(TableRef.CATALOG, "(schema)");
         names.put(TableRef.TOMBSTONES, "(dropped names)");
+        names.put(TableRef.AUDIT_TRAIL, "(audit trail)");
+        names.put(TableRef.SITE, "(site)");
         for (Table table : schema.tables()) {
             names.put(TableRef.of(table), table.name());
             for (Index index : table.indexes()) {

@@ -3,9 +3,7 @@ package io.twinlog.node.integrity;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.Logs;
 import io.twinlog.cluster.Seat;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
-import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayList;
@@ -19,11 +17,18 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The lock manager's side of a full comparison: it leads all nodes through the memory tables, and gathers their findings. */
+/**
+ * The lock manager's side of a full comparison: it leads all nodes through the memory tables, and gathers their findings. A routine
+ * comparison leaves out the memory tables, which the marks go round anyway.
+ */
 final class Verification {
-    private static final int SLICE_BYTES = 128 << 10;
+    // Slices grow with the tables, or a hundred million devices would take ten minutes. The largest holds a loop for
+    // about 2 ms.
+    private static final int LEAST_SLICE_BYTES = 128 << 10;
+    private static final int MOST_SLICE_BYTES = 1 << 20;
+    private static final int USUAL_MOST_STEPS = 16_384;
 
-    /** The pause between steps. A step takes about a tenth of this on every node's loop. */
+    /** The pause between steps. The smallest step takes about a tenth of this on every node's loop. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Read replicas are known only once they have reported, which takes them less than this. */
@@ -38,12 +43,12 @@ final class Verification {
     private static final int MAX_NODES = 1024;
 
     final long id;
+    final boolean routine;
     private final Logs logs;
     private final MarkWriter marker;
     private final DivergenceEvidence doubts;
     private final VerificationScan own;
     private final long begunAt;
-    private final boolean coversAll;
     /** Those that are compared. A seat may have another by the end. */
     private final Map<String, Long> disks;
 
@@ -52,7 +57,7 @@ final class Verification {
     private final Map<String, String> addresses = new TreeMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private final List<Consumer<VerifyReport>> callers = new ArrayList<>();
-    private @Nullable Slice slice = Slice.first(SLICE_BYTES);
+    private @Nullable Slice slice;
     private long steps;
     private long stepAt;
     private long announcedAt;
@@ -63,18 +68,30 @@ final class Verification {
     private ChecksumMessage.@Nullable Scope scope;
 
     Verification(
-            Logs logs, MarkWriter marker, DivergenceEvidence doubts, VerificationScan own, Schema schema, long now) {
+            Logs logs,
+            MarkWriter marker,
+            DivergenceEvidence doubts,
+            VerificationScan own,
+            MemoryState memory,
+            boolean routine,
+            long now) {
         this.id = own.verification;
         this.logs = logs;
         this.marker = marker;
         this.doubts = doubts;
         this.own = own;
         this.begunAt = now;
-        this.coversAll = logs.featureLevel() >= FeatureLevel.RELEASE_0_7;
+        this.routine = routine;
+        this.slice =
+                routine ? null : Slice.first(sliceBytes(memory.tables().store().usedBytes()));
         this.disks = logs.diskIds();
         this.stepAt = now;
-        this.names = TableNames.of(schema);
-        logs.proposeDisk(DiskChecksum.mark(id));
+        this.names = TableNames.of(memory.schema());
+        logs.proposeDisk(routine ? DiskChecksum.routineMark(id) : DiskChecksum.mark(id));
+    }
+
+    private static int sliceBytes(long tableBytes) {
+        return Math.clamp(tableBytes / USUAL_MOST_STEPS, LEAST_SLICE_BYTES, MOST_SLICE_BYTES);
     }
 
     void whenDone(Consumer<VerifyReport> caller) {
@@ -156,7 +173,7 @@ final class Verification {
         Slice now = existing == null ? new Slice(Integer.MAX_VALUE, null, 0) : existing;
         Slice.Content content = now.read(tail);
         slice = existing == null ? null : now.next(content, tail);
-        ChecksumMark.Step step = new ChecksumMark.Step(id, steps++, now, slice == null, true, coversAll);
+        ChecksumMark.Step step = new ChecksumMark.Step(id, steps++, now, slice == null);
         own.take(step, content.digest());
         return step;
     }
@@ -180,11 +197,7 @@ final class Verification {
                     marker.disputes(),
                     trusted,
                     status.mayLoseOne(),
-                    status.seats().stream()
-                            .filter(seat ->
-                                    seat.disk() == ClusterStatus.Role.VOTER || seat.disk() == ClusterStatus.Role.LEADER)
-                            .map(ClusterStatus.SeatStatus::name)
-                            .toList());
+                    RoutineComparisons.diskVoters(status));
             result = new Comparison(terms, findings, names);
         }
         return result;
@@ -201,11 +214,8 @@ final class Verification {
             doubts.onUnrecorded();
         }
         // A node that has restarted, or whose lock manager has, never gets the verdict that it was waiting for.
-        // Below level 5 it could not tell this note from one of release 0.5, so there it appeals instead.
         disks.forEach((seat, disk) -> {
-            if (logs.featureLevel() >= FeatureLevel.RELEASE_0_6
-                    && Objects.requireNonNull(verdictOn(seat)).differing().stream()
-                            .anyMatch(TableRef::onDisk)) {
+            if (Objects.requireNonNull(verdictOn(seat)).differing().stream().anyMatch(TableRef::onDisk)) {
                 logs.noteOutvoted(seat, disk);
             }
         });

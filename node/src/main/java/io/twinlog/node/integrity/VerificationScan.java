@@ -4,7 +4,9 @@ import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.transactions.state.StoredState;
@@ -12,15 +14,26 @@ import io.twinlog.transactions.state.TableRef;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One node's part in a full comparison: it reads its memory tables slice by slice, and a snapshot of its disk tables. */
+/**
+ * One node's part in a full comparison: it reads its memory tables slice by slice, and a snapshot of its disk tables. In a routine
+ * comparison it reads only the snapshot, and slowly.
+ */
 final class VerificationScan {
     private static final byte[] FIRST_KEY = {StoreKeys.ENGINE};
     private static final byte[] END_OF_KEYS = {StoreKeys.CHANGES + 1};
     private static final int PAGE_ROWS = 2048;
     private static final int PAGE_BYTES = 256 << 10;
+
+    /** A routine comparison reads at most 8 MiB a second. */
+    private static final int ROUTINE_PAGES_AT_ONCE = 8;
+
+    private static final long ROUTINE_PERIOD_NANOS = MarkWriter.BUSY_PERIOD_NANOS;
+
+    /** The steps begin with the disk's mark. A node that has seen none by now has passed over them in a copy, or is far behind. */
+    private static final long FIRST_STEP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     final long verification;
     private final Runnable onEnd;
@@ -28,12 +41,17 @@ final class VerificationScan {
     private final StoredState stored = new StoredState();
     private ChecksumMessage.Stage stage = ChecksumMessage.Stage.READING;
     private Store.@Nullable Snapshot snapshot;
+    private @Nullable Schema schema;
+    /** Null unless it rests between pages. */
+    private @Nullable Runnable nextPage;
+
+    private long nextPageAt = Long.MIN_VALUE;
+    private long firstPolledAt = Long.MAX_VALUE;
+    private boolean routine;
     private long steps;
     private long pages;
     private long rawSchemaSum;
     private boolean memoryRead;
-    private boolean tellsOrigins;
-    private boolean coversAll;
     private boolean diskBegun;
     private boolean diskRead;
 
@@ -50,13 +68,13 @@ final class VerificationScan {
         }
         add(new TableRef(step.slice().tableId(), false), digest);
         memoryRead = step.last();
-        tellsOrigins = step.wantsOrigins();
-        coversAll = step.coversAll();
         finishIfRead();
     }
 
-    void readDisk(Store tables) {
+    void readDisk(Store tables, boolean isRoutine) {
         if (!diskBegun) {
+            routine = isRoutine;
+            memoryRead |= isRoutine;
             diskBegun = true;
             tables.snapshot(taken -> {
                 snapshot = taken;
@@ -70,19 +88,54 @@ final class VerificationScan {
             release();
             return;
         }
-        taken.scan(from, END_OF_KEYS, PAGE_ROWS, PAGE_BYTES, page -> {
-            pages++;
-            page.rows().forEach(this::read);
-            if (page.more()) {
-                byte[] last = page.rows().getLast().key();
-                readPage(taken, Arrays.copyOf(last, last.length + 1));
-            } else {
-                release();
-                add(TableRef.CATALOG, new RowDigest(0, schemaSum()));
-                diskRead = true;
-                finishIfRead();
-            }
-        });
+        // A bad block that only this reads is mended when the cluster can spare the seat.
+        taken.scanSpare(
+                from,
+                END_OF_KEYS,
+                PAGE_ROWS,
+                PAGE_BYTES,
+                found -> found.ifPresentOrElse(page -> onPage(taken, page), () -> end(ChecksumMessage.Stage.SPOILED)));
+    }
+
+    private void onPage(Store.Snapshot taken, Store.Page page) {
+        pages++;
+        page.rows().forEach(this::read);
+        if (!page.more()) {
+            release();
+            add(TableRef.CATALOG, new RowDigest(0, schemaSum()));
+            diskRead = true;
+            finishIfRead();
+            return;
+        }
+        byte[] from = Keys.successor(page.rows().getLast().key());
+        if (routine && pages % ROUTINE_PAGES_AT_ONCE == 0) {
+            nextPage = () -> readPage(taken, from);
+        } else {
+            readPage(taken, from);
+        }
+    }
+
+    void poll(long now) {
+        firstPolledAt = Math.min(firstPolledAt, now);
+        if (!routine && steps == 0 && now - firstPolledAt > FIRST_STEP_NANOS) {
+            end(ChecksumMessage.Stage.SPOILED);
+        }
+        Runnable resume = nextPage;
+        if (resume != null && now >= nextPageAt) {
+            nextPage = null;
+            nextPageAt = now + ROUTINE_PERIOD_NANOS;
+            resume.run();
+        }
+    }
+
+    boolean isRoutine() {
+        return routine;
+    }
+
+    /** The stored one. Null until it has been read, or if it cannot be. */
+    @Nullable
+    Schema schema() {
+        return schema;
     }
 
     private void read(StoredRow row) {
@@ -99,7 +152,8 @@ final class VerificationScan {
     /** The schema is encoded anew, since each node stored it with the release that it ran then. */
     private long schemaSum() {
         try {
-            return RowDigest.hash(FIRST_KEY, stored.schema().encode());
+            schema = stored.schema();
+            return RowDigest.hash(FIRST_KEY, schema.encode());
         } catch (MalformedException | Failure | IllegalArgumentException unreadable) {
             return rawSchemaSum;
         }
@@ -115,9 +169,6 @@ final class VerificationScan {
 
     private void finishIfRead() {
         if (memoryRead && diskRead) {
-            if (!coversAll) {
-                digests.keySet().removeAll(Set.of(TableRef.CATALOG, TableRef.CHANGE_LOG));
-            }
             end(ChecksumMessage.Stage.FINISHED);
         }
     }
@@ -150,8 +201,8 @@ final class VerificationScan {
                 stage,
                 steps + pages,
                 divergences,
-                tellsOrigins ? origins.of(Storage.MEMORY) : null,
-                tellsOrigins ? origins.of(Storage.DISK) : null,
+                origins.of(Storage.MEMORY),
+                origins.of(Storage.DISK),
                 stands() ? digests : Map.of());
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.node.integrity;
 
 import io.twinlog.protocol.Storage;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The result of a full comparison.
@@ -11,6 +12,7 @@ import java.util.List;
  */
 public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableResult> tables) {
     static final String FAILOVER = "the lock manager changed";
+    static final String CATCHING_UP = "it was catching up, or its tables were replaced";
 
     /** The outcomes are in order from best to worst. */
     public enum Outcome {
@@ -36,9 +38,9 @@ public record VerifyReport(Outcome outcome, List<NodeResult> nodes, List<TableRe
         return outcome == Outcome.SAME && nodes.stream().allMatch(node -> node.divergences() == 0);
     }
 
-    /** Whether a failover ended the comparison before it had found anything. */
+    /** Whether it found nothing, and a failover or a node that is on its way back left it incomplete. Another may succeed. */
     public boolean cutShort() {
         return outcome == Outcome.NOT_COMPARED
-                && nodes.stream().anyMatch(node -> node.detail().equals(FAILOVER));
+                && nodes.stream().map(NodeResult::detail).anyMatch(Set.of(FAILOVER, CATCHING_UP)::contains);
     }
 }

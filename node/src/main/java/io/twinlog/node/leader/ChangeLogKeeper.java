@@ -1,6 +1,5 @@
 package io.twinlog.node.leader;
 
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.BackupProgress;
@@ -8,6 +7,7 @@ import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangeLog.Segment;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.Invalidation;
+import io.twinlog.transactions.state.SiteRecord;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +29,7 @@ public final class ChangeLogKeeper {
     private long nextLookNanos;
 
     /** How far the log's time is ahead of this node's steady clock. */
-    private long leadMillis;
+    private final long leadMillis;
 
     private long proposedIndex;
     private boolean hasNamedHistory;
@@ -64,8 +64,7 @@ public final class ChangeLogKeeper {
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos) {
-        if (context.logs().featureLevel() < FeatureLevel.RELEASE_0_6
-                || context.disk().applied() < proposedIndex) {
+        if (context.disk().applied() < proposedIndex) {
             return Long.MAX_VALUE;
         }
         boolean looks = nowNanos >= nextLookNanos;
@@ -74,7 +73,7 @@ public final class ChangeLogKeeper {
             tend(looks);
         } else {
             // From here on, exactly the commits after the committed position are still to be settled.
-            settler.settlePublished();
+            settler.settlePublished(nowNanos);
             propose(
                     new Version(
                             context.memory().epoch(),
@@ -98,6 +97,8 @@ public final class ChangeLogKeeper {
         while (kept + 1 < segments.size() && log().bytesFrom(segments.get(kept + 1)) >= retention.bytes()) {
             kept++;
         }
+        // A fenced site may have commits that no other has, and its log is where they are exported from.
+        kept = context.disk().site(context.logs().clusterId()).phase() == SiteRecord.Phase.FENCED ? 0 : kept;
         if (opens
                 || kept > 0
                 || (byTime && log().bytesFrom(segments.getFirst()) > 0)
@@ -115,11 +116,7 @@ public final class ChangeLogKeeper {
         return nowMillis() - segment.openedMillis();
     }
 
-    /** Below level 6 the next lock manager may be one that compares the segments' dates with its wall clock. */
     private long nowMillis() {
-        if (context.logs().featureLevel() < FeatureLevel.RELEASE_0_7) {
-            leadMillis = context.clock().wallMillis() - steadyMillis();
-        }
         return leadMillis + steadyMillis();
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.node.leader;
 
+import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.node.sessions.HandedCall;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
@@ -7,6 +8,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Reply;
+import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.LeaseOperations;
 import io.twinlog.transactions.execute.LeaseRow;
@@ -15,6 +17,7 @@ import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.execute.Workspace;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
+import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayDeque;
@@ -70,12 +73,25 @@ public final class LeaseCalls {
                 long number = end.lease().granted().position();
                 Operation close =
                         LeaseOperations.close(end.lease(), link.connection().isAdmin() ? null : principal);
-                close(number, close, call, keeper.onClose(number, link));
+                close(number, close, call, noting(end, link, keeper.onClose(number, link)));
             }
             default ->
                 throw new IllegalArgumentException(
                         "a worker runs " + call.request().command());
         }
+    }
+
+    /** The end of another credential's lease goes into the audit trail, and so does its refusal. */
+    private Consumer<Reply> noting(Command.EndLease end, ClientLink link, Consumer<Reply> caller) {
+        ClientConnection asker = link.connection();
+        LeaseRow lease = openLeases.find(end.lease().granted());
+        if (lease == null || lease.principal().equals(asker.principal())) {
+            return caller;
+        }
+        AuditQueue audit = context.workers().getFirst().place().activity.audit;
+        AuditWords words = new AuditWords("end lease", end.lease() + " of " + lease.principal());
+        return caller.andThen(reply -> audit.add(
+                asker.origin(), asker.isAdmin(), words, reply instanceof Reply.Failed failed ? failed.message() : ""));
     }
 
     /** Every client renews all the time, so the usual renewal needs no safepoint. */

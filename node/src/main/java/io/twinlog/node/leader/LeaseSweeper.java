@@ -2,12 +2,13 @@ package io.twinlog.node.leader;
 
 import io.twinlog.node.sessions.OwnCalls;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Table;
 import io.twinlog.storage.memory.MemoryStore;
 import io.twinlog.storage.memory.MemoryTable;
-import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.execute.LeaseOperations;
 import io.twinlog.transactions.execute.LeaseOperations.LeasedRow;
+import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.state.MemoryTables;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayDeque;
@@ -23,19 +24,27 @@ import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the rows of closed leases, and then the leases. It works in small steps with pauses between them, since each listing of rows stops the workers.
+ * Deletes the rows of closed leases, and then the leases. A step stops the workers, lists some rows and deletes them while they are
+ * in the processor's cache. The next step does not wait for that commit, but only for a pause in which the workers catch up.
  */
 final class LeaseSweeper {
     /** A step is followed by a pause of this much for each transaction since the step before, so an idle cluster hardly pauses. */
     private static final long PAUSE_PER_COMMIT_NANOS = TimeUnit.MICROSECONDS.toNanos(3);
 
-    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Reads make no commits, so a pause is also at least this part of its step. */
+    private static final int STEP_PER_SHORTEST_PAUSE = 3;
+
+    /** More would only lengthen the wait of other commits. */
+    private static final int MOST_UNCOMMITTED_STEPS = 16;
+
     private static final int LEASES_PER_STEP = 64;
     private static final int DELETES_IN_FLIGHT = 64;
 
-    // What one transaction deletes: 512 small rows, or fewer large ones.
+    // What one transaction deletes: 1,024 small rows, or fewer large ones.
     private static final int DELETE_BYTES = 256 << 10;
-    private static final int LEAST_ROW_BYTES = 512;
+    private static final int LEAST_ROW_BYTES = 256;
 
     private static final class Sweep {
         final long lease;
@@ -57,6 +66,7 @@ final class LeaseSweeper {
     private final Deque<Sweep> toList = new ArrayDeque<>();
     private final Deque<Long> emptied = new ArrayDeque<>();
     private int inFlight;
+    private int uncommittedSteps;
     private long notBeforeNanos;
     private long positionAfterStep;
 
@@ -72,21 +82,30 @@ final class LeaseSweeper {
     }
 
     boolean hasWork() {
-        boolean mayDelete = inFlight < DELETES_IN_FLIGHT && !toList.isEmpty();
-        return (mayDelete || !emptied.isEmpty()) && context.clock().nowNanos() >= notBeforeNanos;
+        return (mayDelete() || !emptied.isEmpty()) && context.clock().nowNanos() >= notBeforeNanos;
+    }
+
+    /** One step at a time goes on even while the log is full, so that a sweep ends under any load. */
+    private boolean mayDelete() {
+        return !toList.isEmpty()
+                && inFlight < DELETES_IN_FLIGHT
+                && (uncommittedSteps == 0 || (uncommittedSteps < MOST_UNCOMMITTED_STEPS && !sequencer.isFull()));
     }
 
     /** Returns the nanoseconds until its pause is over, if it is in one. */
     long poll(long nowNanos) {
         if (hasWork()) {
 
-            if (inFlight < DELETES_IN_FLIGHT) {
+            long commits = context.memory().position() - positionAfterStep;
+            long beganNanos = context.clock().nowNanos();
+            if (mayDelete()) {
                 deleteListed();
             }
             removeEmptied();
-            long pauseNanos = Math.min(
-                    LONGEST_PAUSE_NANOS, (context.memory().position() - positionAfterStep) * PAUSE_PER_COMMIT_NANOS);
-            notBeforeNanos = context.clock().nowNanos() + pauseNanos;
+            long endedNanos = context.clock().nowNanos();
+            long pauseNanos =
+                    Math.max(commits * PAUSE_PER_COMMIT_NANOS, (endedNanos - beganNanos) / STEP_PER_SHORTEST_PAUSE);
+            notBeforeNanos = endedNanos + Math.min(LONGEST_PAUSE_NANOS, pauseNanos);
             positionAfterStep = context.memory().position();
         }
         return notBeforeNanos > nowNanos ? notBeforeNanos - nowNanos : Long.MAX_VALUE;
@@ -94,9 +113,6 @@ final class LeaseSweeper {
 
     /** A lease comes back here after each delete, until none of its rows is left. */
     private void deleteListed() {
-        if (toList.isEmpty()) {
-            return;
-        }
         MemoryStore store = context.memory().tables().store(context.safepoint().stopWorkers());
         Map<MemoryTable, Table> tables = memoryTables();
         List<LeasedRow> found = new ArrayList<>();
@@ -107,11 +123,11 @@ final class LeaseSweeper {
             Sweep sweep = toList.removeFirst();
             MutableLong toPass = new MutableLong(sweep.lockedRows);
             int foundBefore = found.size();
-            complete = store.visitRowsOf(sweep.lease, (rows, key, valueLength) -> {
+            complete = store.visitRowsOf(sweep.lease, (rows, key, bytes) -> {
                 Table table = tables.get(rows);
                 if (table != null && toPass.getAndDecrement() <= 0) {
-                    found.add(new LeasedRow(sweep.lease, table, new RowKey(key)));
-                    room.value -= Math.max(LEAST_ROW_BYTES, key.length + valueLength);
+                    found.add(new LeasedRow(sweep.lease, table, rows.hashed(key, 0, key.length)));
+                    room.value -= Math.max(LEAST_ROW_BYTES, bytes);
                 }
                 return room.value > 0;
             });
@@ -138,12 +154,31 @@ final class LeaseSweeper {
         });
     }
 
+    /**
+     * Deletes that meet a lock or are refused go to a worker, where they can wait.
+     *
+     * @param locked null for a row that was found locked in an earlier step
+     */
     private void delete(List<LeasedRow> rows, @Nullable List<LeasedRow> locked, Runnable then) {
+        if (runAtOnce(LeaseOperations.deleteRows(rows, locked != null, locked))) {
+            uncommittedSteps++;
+            sequencer.afterCommit(() -> uncommittedSteps--);
+            then.run();
+            return;
+        }
         inFlight++;
-        ownCalls.run(LeaseOperations.deleteRows(rows, locked), _ -> {
+        ownCalls.run(LeaseOperations.deleteRows(rows, false, locked), _ -> {
             inFlight--;
             then.run();
         });
+    }
+
+    private boolean runAtOnce(Operation operation) {
+        try {
+            return sequencer.runAtSafepoint(operation, null, null, 0, new ByteSink(0)) == null;
+        } catch (Failure refused) {
+            return false;
+        }
     }
 
     /** It lacks a table whose drop is not yet committed, whose rows need no deleting. */

@@ -4,12 +4,14 @@ import io.twinlog.node.sessions.OwnCalls;
 import io.twinlog.node.sessions.TableView;
 import io.twinlog.transactions.execute.LeaseRow;
 import io.twinlog.transactions.execute.MemoryQuota;
+import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The lock manager, from the moment that both logs have committed its registration until it loses either. */
@@ -38,6 +40,7 @@ public final class LockManager {
     private final TimeKeeper time;
     private final Expirer expirer;
     private final ReserveNotes reserveNotes;
+    private final SchemaMigration migration;
 
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
@@ -66,6 +69,7 @@ public final class LockManager {
         time = new TimeKeeper(context, registration, clockAsker);
         expirer = new Expirer(context, time, sequencer, ownCalls);
         reserveNotes = new ReserveNotes(context, sequencer, room.recordReserve());
+        migration = new SchemaMigration(context, ownCalls);
     }
 
     public long registration() {
@@ -131,6 +135,16 @@ public final class LockManager {
         changeLog.readInvalidation();
     }
 
+    /** Runs a transaction of the store's own, once, whatever comes of it. */
+    public void runOwn(Operation operation) {
+        runOwn(operation, _ -> {});
+    }
+
+    /** @param done told whether it succeeded, unless the registration ends first */
+    public void runOwn(Operation operation, Consumer<Boolean> done) {
+        ownCalls.run(operation, failure -> done.accept(failure.isEmpty()));
+    }
+
     /** No lease ends by rows that may be wrong. */
     private boolean tendsLeases() {
         return !context.memory().tables().quarantine().withholds(TableRef.LEASES);
@@ -149,9 +163,8 @@ public final class LockManager {
     public long poll(long nowNanos) {
         diskCommits.publish();
         long wait = Math.min(sessions.poll(nowNanos), tendsLeases() ? leases.poll(nowNanos) : Long.MAX_VALUE);
-        indexes.poll(nowNanos);
         reserveNotes.poll();
-        wait = Math.min(wait, expirer.poll(nowNanos));
+        wait = Math.min(wait, context.memory().isStandby() ? Long.MAX_VALUE : tendTables(nowNanos));
         wait = Math.min(wait, tendsLeases() ? leaseCalls.poll(nowNanos) : Long.MAX_VALUE);
         wait = Math.min(wait, proposeToDisk(nowNanos));
         if (!tailReaders.isEmpty()) {
@@ -162,6 +175,13 @@ public final class LockManager {
         }
 
         return wait;
+    }
+
+    /** A standby gets the results of this work from its primary. */
+    private long tendTables(long nowNanos) {
+        indexes.poll(nowNanos);
+        migration.poll(nowNanos);
+        return expirer.poll(nowNanos);
     }
 
     /** The settler keeps to the beat of the commits, so that its entries share their flushes. */
@@ -182,7 +202,8 @@ public final class LockManager {
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
         boolean now = (leases.hasWork() && tendsLeases()) || !tailReaders.isEmpty();
-        long wait = Math.min(diskCommits.waitNanos(nowNanos), indexes.waitNanos(nowNanos));
+        long buildWait = context.memory().isStandby() ? Long.MAX_VALUE : indexes.waitNanos(nowNanos);
+        long wait = Math.min(diskCommits.waitNanos(nowNanos), buildWait);
         return now ? 0 : Math.min(wait, sequencer.waitNanos(nowNanos));
     }
 

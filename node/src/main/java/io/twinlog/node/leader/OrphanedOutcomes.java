@@ -1,7 +1,7 @@
 package io.twinlog.node.leader;
 
 import io.twinlog.transactions.state.CallId;
-import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.DiskOutcomes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -42,10 +42,10 @@ final class OrphanedOutcomes {
                 .forEach(absent::add);
         this.silences =
                 new IdleTimes(new ProgressNotes(context, sequencer, ProgressNotes.Topic.ORPHAN_SILENCE), absent);
-        this.oldThrough = context.disk().registeredAt();
+        this.oldThrough = context.disk().diskIndexOf(context.disk().registeredAt());
     }
 
-    boolean mayGo(long clientId, DiskState.Committed outcome, long nowNanos) {
+    boolean mayGo(long clientId, DiskOutcomes.Committed outcome, long nowNanos) {
         if (!absent.contains(clientId)) {
             return outcome.diskIndex() <= oldThrough;
         }
@@ -61,7 +61,7 @@ final class OrphanedOutcomes {
         silences.poll(nowNanos - startNanos);
 
         if (applied.isEmpty() || nowNanos - applied.getLast().nanos >= SAMPLE_NANOS) {
-            applied.add(new Sample(nowNanos, context.disk().applied()));
+            applied.add(new Sample(nowNanos, context.disk().lastDiskIndex()));
         }
         while (!applied.isEmpty() && nowNanos - applied.getFirst().nanos > timeoutNanos) {
             oldThrough = applied.removeFirst().diskIndex;

@@ -5,6 +5,7 @@ import io.twinlog.ports.Coverage;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.KeptResults;
 import io.twinlog.protocol.Reply;
@@ -15,7 +16,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.ClientRecord;
-import io.twinlog.transactions.state.DiskState;
+import io.twinlog.transactions.state.DiskOutcomes;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +57,7 @@ final class Resends implements ResentCall.Judge {
         Request.FirstSent firstSent = call.firstSent();
         long epoch = context.memory().epoch();
         ClientRecord.Committed inMemory = session.outcome(id.sequence());
-        DiskState.Committed onDisk = context.disk().outcomes().get(id);
+        DiskOutcomes.Committed onDisk = context.disk().outcomes().get(id);
         if (diskCommits.redirect(id, caller)) {
             LOG.debug("A resent call is still committing");
         } else if (inMemory != null) {
@@ -70,7 +71,8 @@ final class Resends implements ResentCall.Judge {
                     ? onDisk.position()
                     : Objects.requireNonNull(
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
-            Reply.Done done = new Reply.Done(id.sequence(), onDisk.epoch(), position, onDisk.result());
+            long counterpart = position < Version.END_OF_EPOCH ? onDisk.diskIndex() : onDisk.earliestPosition();
+            Reply.Done done = new Reply.Done(id.sequence(), onDisk.epoch(), position, counterpart, onDisk.result());
             diskCommits.whenVersionIsFinal(onDisk.diskIndex(), caller, () -> replay(caller, call, done));
         } else {
             if (!firstSent.session().equals(new Version(epoch, session.openedAt())) && call.mayWrite()) {
@@ -105,6 +107,11 @@ final class Resends implements ResentCall.Judge {
 
     /** The session in which the call was first sent is gone, and its memory outcomes with it. */
     private void checkLostSession(Request.FirstSent firstSent, ResentCall call) {
+        // The next generation is that of this site when it is fenced.
+        if (Generations.of(context.memory().epoch())
+                > Generations.of(firstSent.session().epoch()) + 1) {
+            throw ErrorCode.UNKNOWN_OUTCOME.failure("the sites were switched while the request was on its way");
+        }
         if (firstSent.session().epoch() == context.memory().epoch()
                 || context.disk().abandonedThrough() > firstSent.diskPosition()) {
             LOG.debug("The record of a resent call may have been dropped");

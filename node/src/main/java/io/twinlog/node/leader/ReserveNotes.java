@@ -1,6 +1,5 @@
 package io.twinlog.node.leader;
 
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.transactions.execute.RecordReserve;
@@ -46,11 +45,9 @@ final class ReserveNotes {
     }
 
     private void write(Part part, long bytes) {
-        if (context.logs().featureLevel() >= FeatureLevel.RELEASE_0_7) {
-            ByteSink note = new ByteSink().writeString(part.caller()).writeLong(part.expiryMillis());
-            notes.write(
-                    subjects.computeIfAbsent(part, _ -> ++lastSubject),
-                    note.writeVarLong(bytes).toByteArray());
-        }
+        ByteSink note = new ByteSink().writeString(part.caller()).writeLong(part.expiryMillis());
+        notes.write(
+                subjects.computeIfAbsent(part, _ -> ++lastSubject),
+                note.writeVarLong(bytes).toByteArray());
     }
 }

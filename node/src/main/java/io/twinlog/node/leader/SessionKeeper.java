@@ -122,7 +122,7 @@ public final class SessionKeeper {
         link.pendingAttach = null;
         long highest = Math.max(session.highestSequence(), diskCommits.highestSequence(client.id));
         client.binding = new SessionBinding(client.id, session, highest);
-        client.diskPositionSent = context.disk().applied();
+        client.diskPositionSent = context.disk().lastDiskIndex();
         Version opened = new Version(context.memory().epoch(), session.openedAt());
         link.connection()
                 .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
@@ -224,8 +224,8 @@ public final class SessionKeeper {
         if (nowNanos - client.lastHeardNanos + silences.inheritedNanos(client.id)
                 <= context.settings().sessionTimeout().toNanos()) {
             // A client that is too busy to ping must still know that its calls are newer than any abandoned outcome.
-            if (link != null && client.diskPositionSent != context.disk().applied()) {
-                client.diskPositionSent = context.disk().applied();
+            if (link != null && client.diskPositionSent != context.disk().lastDiskIndex()) {
+                client.diskPositionSent = context.disk().lastDiskIndex();
                 link.accept(new Reply.Pong(context.memory().epoch(), client.diskPositionSent));
             }
             return false;

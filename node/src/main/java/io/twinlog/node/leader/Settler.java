@@ -40,6 +40,7 @@ final class Settler {
 
     private long lastIndex;
     private long lastNanos;
+    private long lastBatchNanos;
 
     Settler(EngineContext context, long registration, OrphanedOutcomes orphans, OutcomeQuota room) {
         this.orphans = orphans;
@@ -56,13 +57,15 @@ final class Settler {
 
     /**
      * Goes ahead of each batch of disk commits. A reset puts an unsettled commit at the end of its epoch, where it would
-     * outrank a later write to the same row that was answered with its true position.
+     * outrank a later write to the same row that was answered with its true position. Returns its entry, or zero.
      */
-    void settlePublished() {
+    long settlePublished(long nowNanos) {
+        lastBatchNanos = nowNanos;
         List<Long> positions = takePositions();
-        if (!positions.isEmpty()) {
-            context.logs().proposeDisk(new DiskCommand.Settle(registration, positions, List.of(), List.of()).encode());
-        }
+        return positions.isEmpty()
+                ? 0
+                : context.logs()
+                        .proposeDisk(new DiskCommand.Settle(registration, positions, List.of(), List.of()).encode());
     }
 
     /** Takes the positions of the committed publishes that no entry of the disk log settles yet. */
@@ -95,6 +98,10 @@ final class Settler {
         period = Math.max(period, REST_PER_OUTCOME_NANOS * disk.outcomes().size());
         if (nowNanos - lastNanos < period) {
             return lastNanos + period - nowNanos;
+        }
+        // While commits come, a round shares the flush of the next batch.
+        if (nowNanos != lastBatchNanos && nowNanos - lastBatchNanos < BUSY_PERIOD_NANOS) {
+            return lastBatchNanos + BUSY_PERIOD_NANOS - nowNanos;
         }
         lastNanos = nowNanos;
         Outcomes outcomes = context.memory().outcomes();

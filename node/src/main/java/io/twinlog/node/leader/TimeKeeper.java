@@ -63,7 +63,7 @@ public final class TimeKeeper {
         seats = new SeatClocks(context.logs(), context.clock(), asker);
         stored = context.disk().time();
         unconfirmed = (stored == null || stored.unconfirmed()) && hasRowsToHold(clock);
-        if (!clock.resume(context.clock()) && !isNeeded()) {
+        if (!clock.resume(context.clock()) && !isNeeded() && !context.memory().isStandby()) {
             clock.start(context.clock(), context.clock().wallMillis() + leadInSchema());
         }
     }

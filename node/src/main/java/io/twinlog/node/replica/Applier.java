@@ -10,6 +10,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.storage.memory.MemoryStore;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.state.ApplyBacklog;
+import io.twinlog.transactions.state.CopyReaders;
 import io.twinlog.transactions.state.MemoryCopy;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
@@ -18,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Builds the memory state from committed entries and copies, and tells watches and clients what has changed. */
 final class Applier implements ApplyBacklog.Listener, AutoCloseable {
@@ -32,6 +32,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
 
     private EngineContext context;
     private ApplyBacklog backlog;
+    private CopyReaders copyReaders;
     private long appliedIndex;
     private boolean copying;
 
@@ -42,6 +43,15 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         this.watches = watches;
         this.bulkDeletes = new BulkDeleteDetector(context.clock().nowNanos());
         this.backlog = newBacklog();
+        this.copyReaders = newCopyReaders();
+    }
+
+    private CopyReaders newCopyReaders() {
+        return new CopyReaders(
+                memory(),
+                context.safepoint(),
+                context.threads(),
+                context.settings().copyPartBytes());
     }
 
     private ApplyBacklog newBacklog() {
@@ -142,6 +152,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         memory().credentialChanges().passListenerTo(empty.credentialChanges());
         context = context.with(empty);
         backlog = newBacklog();
+        copyReaders = newCopyReaders();
         appliedIndex = 0;
         copying = false;
 
@@ -150,20 +161,16 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
 
     /** A part that is read from a lock manager's tail goes only once that is committed. */
     void readCopy(byte[] cursor, Consumer<CopyPart> done, Role role) {
-        Supplier<Runnable> reader = () -> {
-            MemoryCopy copy = new MemoryCopy(
-                    memory(),
-                    cursor,
-                    context.settings().copyPartBytes(),
-                    context.logs().featureLevel());
-            return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
-        };
         if (role instanceof Role.Leading leading) {
-            leading.manager().atTail(reader);
+            leading.manager().atTail(() -> {
+                MemoryCopy copy = copyReaders.readNow(cursor);
+                return () -> done.accept(new CopyPart(appliedIndex, copy.content(), copy.next()));
+            });
         } else {
             backlog.finishAll();
-            context.safepoint().stopWorkers();
-            reader.get().run();
+            long index = appliedIndex;
+            copyReaders.readBesideWorkers(
+                    cursor, copy -> done.accept(new CopyPart(index, copy.content(), copy.next())));
         }
     }
 
@@ -172,7 +179,7 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         MemoryCopy.install(context.safepoint(), memory(), backlog, part.content());
         appliedIndex = part.index();
         if (part.next() == null) {
-            backlog.finishAll();
+            MemoryCopy.end(memory(), backlog);
             copying = false;
             watches.restartAt(new Version(memory().epoch(), memory().position()));
             announceSchema();

@@ -21,7 +21,10 @@ import io.twinlog.ports.Threads;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
@@ -61,6 +64,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     private final Fetcher fetcher;
     private final CacheCopier cacheCopier;
     private final PeerCalls calls;
+    private final SchemaPoll schemaPoll;
     private final ReadBarrier barrier;
     private final WatchService watches;
     private final WatchStarts watchStarts;
@@ -83,8 +87,9 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         budget = new HeapBudget(clock, settings.pendingBytes());
         diskRows = new DiskRows(safepoint, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
+        schemaPoll = new SchemaPoll(logs, disk, calls);
         barrier = new ReadBarrier(logs, calls);
-        watches = new WatchService(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory);
+        watches = new WatchService(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory, disk);
         diskSource = new DiskSource(
                 logs,
                 clock,
@@ -116,7 +121,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         watchStarts = new WatchStarts(applier, watches, this::whenCurrent);
         changeReads = new ChangeReads(clock, ports.tableStore(), disk, this::memory, this::isWhole);
         roles = new Roles(logs, disk, applier, links, this::askClocks);
-        shares = new MemoryShares(settings, logs, applier, diskRows, watches);
+        shares = new MemoryShares(settings, logs, applier, diskRows, watches, ports.tableStore());
     }
 
     /** Makes the next worker. Whatever the desk does not keep for itself, it passes on to this engine. */
@@ -151,7 +156,11 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     @Override
     public boolean onCall(ClientConnection connection, HandedCall call) {
         ClientLink link = links.of(connection);
-        if (call.request().command() instanceof Command.Watch watch) {
+        if (memory().isStandby() && !isServedByStandby(call.request().command())) {
+            Failure refusal = Generations.refusal();
+            link.accept(new Reply.Failed(call.request().sequence(), epoch(), refusal.code(), refusal.getMessage()));
+            return false;
+        } else if (call.request().command() instanceof Command.Watch watch) {
             watchStarts.add(link, call, watch, isWhole());
             return true;
         } else if (call.request().command() instanceof Command.ReadChanges read) {
@@ -163,6 +172,11 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
             return false;
         }
         return ifLeading(manager -> manager.leaseCalls().take(link, call));
+    }
+
+    private static boolean isServedByStandby(Command command) {
+        return command instanceof Command.ReadPastTables
+                || (command instanceof Command.ReadChanges read && read.isForBackup());
     }
 
     @Override
@@ -219,6 +233,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
 
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             callQuarantine.poll(now);
+            wait = Math.min(wait, schemaPoll.poll(memory(), now));
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
@@ -276,9 +291,9 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     /** Resumes the workers. Whatever decides what the workers may do has changed only at a safepoint. */
     @SuppressWarnings("ReferenceEquality") // A schema is never changed in place, and comparing two is slow.
     public void letWorkersIn() {
+        memory().setClusterId(logs.clusterId());
         memory().setFeatureLevel(logs.featureLevel());
-        workerGroup.note(logs.following(), epoch(), disk.applied());
-        workerGroup.noteFeatureLevel(logs.featureLevel());
+        workerGroup.note(logs.following(), epoch(), disk.lastDiskIndex());
         if (!safepoint.isStopped()) {
             return;
         }
@@ -289,7 +304,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         if (!view.equals(workerGroup.view())) {
             workerGroup.setView(safepoint.stopWorkers(), view);
             if (view instanceof TableView.Leading) {
-                callQuarantine.begin(disk.registeredAt(), clock.nowNanos());
+                callQuarantine.begin(disk.diskIndexOf(disk.registeredAt()), clock.nowNanos());
             }
             barrier.clear();
             watchStarts.refuseAll();
@@ -332,7 +347,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         calls.forgetAll();
         applier.clear(history, hashSeed);
         if (newEpoch) {
-            workerGroup.note(false, history.epoch(), disk.applied());
+            workerGroup.note(false, history.epoch(), disk.lastDiskIndex());
             links.sendAll(workerGroup.pong());
         }
     }
@@ -412,6 +427,11 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
 
     public void forgetCachedDiskRows() {
         diskRows.forgetCached(safepoint.stopWorkers());
+    }
+
+    /** Whether this is the lock manager, and a seat stores another schema than the one in use. */
+    public boolean isSchemaContested() {
+        return schemaPoll.isContested();
     }
 
     /** Whether the tables are fit to be read. */

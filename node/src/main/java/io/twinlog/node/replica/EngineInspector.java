@@ -1,16 +1,23 @@
 package io.twinlog.node.replica;
 
+import io.twinlog.node.activity.ClientId;
 import io.twinlog.node.leader.EngineContext;
 import io.twinlog.node.leader.LockManager;
 import io.twinlog.node.leader.TimeKeeper;
 import io.twinlog.node.watches.WatchService;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.execute.LeaseRow;
+import io.twinlog.transactions.execute.LockingWorkspace;
+import io.twinlog.transactions.execute.SchemaRepair;
 import io.twinlog.transactions.execute.ValueText;
+import io.twinlog.transactions.locks.ListedLock;
 import io.twinlog.transactions.locks.Lock;
+import io.twinlog.transactions.locks.Origin;
+import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
 import io.twinlog.transactions.state.TableRef;
@@ -18,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can see of the engine. It holds for the moment at which it is made. */
@@ -36,9 +45,15 @@ public final class EngineInspector {
             int connections, WatchService watches, int waitingOnWorkers, HeapBudget budget, long tableLimitBytes) {
         MemoryTables tables = memory.tables();
         Map<String, Long> rows = new TreeMap<>();
+        Map<String, Long> bytes = new TreeMap<>();
         for (Table table : memory.committed().schema().tables()) {
             if (!TableRef.of(table).onDisk()) {
                 rows.put(table.name(), tables.table(table.id()).rowCount());
+                bytes.put(
+                        table.name(),
+                        TableRef.allOf(Schema.ofOnly(List.of(table))).stream()
+                                .mapToLong(part -> tables.table(part.id()).usedBytes())
+                                .sum());
             }
         }
         return new EngineStatus(
@@ -52,6 +67,7 @@ public final class EngineInspector {
                 context.diskRows().cacheBytes(),
                 context.diskRows().misses(),
                 rows,
+                bytes,
                 connections,
                 memory.outcomes().sessionCount(),
                 manager == null ? 0 : manager.locks().count(),
@@ -73,6 +89,22 @@ public final class EngineInspector {
         return manager != null && manager.time().confirm();
     }
 
+    /** See {@link SchemaRepair}. Does nothing unless this node is the lock manager. */
+    public void repairSchema(Schema right) {
+        if (manager != null) {
+            manager.runOwn(new SchemaRepair(right));
+        }
+    }
+
+    /** Does nothing unless this node is the lock manager. */
+    public void commitNotes(List<AuditNote> notes, Consumer<Boolean> done) {
+        if (manager == null) {
+            done.accept(false);
+        } else {
+            manager.runOwn(LockingWorkspace.noting(notes), done);
+        }
+    }
+
     /** Empty unless this node is the lock manager. */
     public List<EngineStatus.LockView> locks(int limit) {
         Map<Integer, String> names =
@@ -83,18 +115,29 @@ public final class EngineInspector {
                     .forEach(index -> names.put(
                             index.id(), table.name() + " (" + index.definition().name() + ")"));
         }
-        List<Lock> locks = manager == null ? List.of() : manager.locks().list(limit);
+        List<ListedLock> locks = manager == null ? List.of() : manager.locks().list(limit);
         return locks.stream()
-                .map(lock -> new EngineStatus.LockView(
-                        lock.owner().serial(),
-                        names.getOrDefault(lock.tableId(), ""),
-                        ValueText.of(Keys.decode(lock.span().from())),
-                        !lock.span().isPrefix(),
-                        lock.exclusive(),
-                        lock.granted(),
-                        lock.owner().isCommitting(),
-                        lock.owner().waiterCount()))
+                .map(listed -> view(listed.lock(), listed.waiters(), names))
                 .toList();
+    }
+
+    private EngineStatus.LockView view(Lock lock, int waiters, Map<Integer, String> names) {
+        Origin owner = lock.owner().origin();
+        String table = names.getOrDefault(lock.tableId(), "");
+        return new EngineStatus.LockView(
+                lock.owner().serial(),
+                table,
+                ValueText.of(Keys.decode(lock.span().from())),
+                !lock.span().isPrefix(),
+                lock.exclusive(),
+                lock.granted(),
+                lock.owner().isCommitting(),
+                waiters,
+                owner.credential(),
+                ClientId.format(context.logs().name(), owner.connection()),
+                owner.address(),
+                TimeUnit.NANOSECONDS.toMillis(
+                        context.clock().nowNanos() - lock.owner().beganNanos()));
     }
 
     /** How often the loop has stopped the workers. */

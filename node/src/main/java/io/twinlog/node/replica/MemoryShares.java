@@ -3,13 +3,14 @@ package io.twinlog.node.replica;
 import io.twinlog.cluster.Logs;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.node.watches.WatchService;
+import io.twinlog.ports.Store;
 import io.twinlog.storage.memory.SharedStore;
 import io.twinlog.transactions.diskrows.DiskRows;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Divides a node's memory off the heap. The memory tables come first. What they have not taken is lent to the row cache,
- * the log's window and the watches' history, and is taken back as they grow.
+ * the log's window, the watches' history and a busy table store, and is taken back as they grow.
  */
 final class MemoryShares {
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -22,6 +23,7 @@ final class MemoryShares {
     private final Applier applier;
     private final DiskRows diskRows;
     private final WatchService watches;
+    private final Store tableStore;
 
     private long tableLimitBytes;
     private boolean wasCopying;
@@ -31,7 +33,14 @@ final class MemoryShares {
     private long tablesReserved = -1;
     private long nextReviewNanos = Long.MIN_VALUE;
 
-    MemoryShares(EngineSettings settings, Logs logs, Applier applier, DiskRows diskRows, WatchService watches) {
+    MemoryShares(
+            EngineSettings settings,
+            Logs logs,
+            Applier applier,
+            DiskRows diskRows,
+            WatchService watches,
+            Store tableStore) {
+        this.tableStore = tableStore;
         this.settings = settings;
         this.logs = logs;
         this.applier = applier;
@@ -50,8 +59,9 @@ final class MemoryShares {
     void poll(long nowNanos) {
         // A copy can end between two reviews, and its last rows are written only as it ends.
         boolean joins = wasCopying || applier.isCopying();
+        boolean copyBeganOrEnded = wasCopying != applier.isCopying();
         wasCopying = applier.isCopying();
-        if (!joins && nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
+        if (!copyBeganOrEnded && nowNanos < nextReviewNanos && applier.reservedBytes() == tablesReserved) {
             return;
         }
         nextReviewNanos = nowNanos + REVIEW_NANOS;
@@ -95,7 +105,8 @@ final class MemoryShares {
 
         // A sixth of the cache's share is left for the holes between its rows.
         diskRows.setBudget(Math.min(settings.cacheBytes(), spare / 3));
-        long rings = Math.max(least / 2, spare - Math.max(cache, diskRows.reservedBytes()));
+        long rings =
+                Math.max(least / 2, spare - Math.max(cache, diskRows.reservedBytes()) - tableStore.lend(spare / 5));
         logs.resizeWindow(rings * 2 / 3);
         watches.resizeHistory(rings / 3);
     }

@@ -26,11 +26,11 @@ final class PeerCalls {
         CONFIRMED_POSITION(Lane.CONTROL),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */
         DISK_ROWS(Lane.BULK),
-        /** From an heir, at feature level 3: a page of the keys in the cache of disk rows. */
+        /** From an heir: a page of the keys in the cache of disk rows. */
         CACHED_KEYS(Lane.BULK),
-        /** From the lock manager, at feature level 4: what the clocks of the node's machine say. */
+        /** From the lock manager: what the clocks of the node's machine say. */
         CLOCKS(Lane.CONTROL),
-        /** To the lock manager, at feature level 5: put or delete a row of the holders of the credentials. */
+        /** To the lock manager: put or delete a row of the holders of the credentials. */
         SET_HOLDER(Lane.CONTROL);
 
         private final Lane lane;

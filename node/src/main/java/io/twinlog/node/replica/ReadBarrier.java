@@ -8,19 +8,34 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets a node that is not the lock manager wait until it has applied every transaction acknowledged before now. All
- * who arrive while one question to the lock manager is out share the next.
+ * Lets a node that is not the lock manager wait until it has applied every transaction acknowledged before now. A follower gets a
+ * read index from the memory log. A node that cannot asks the lock manager for a position, and all who arrive while one
+ * such question is out share the next.
  */
 final class ReadBarrier {
     private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private record Confirmed(long position, List<Runnable> waiters) {}
+    /** A node that is about to be the lock manager refuses until it has registered. */
+    private static final long AFTER_REFUSAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record Unanswered(long number, long sinceNanos, List<Runnable> waiters) {}
+
+    /** The waiters go on once the tables have reached both. */
+    private record Confirmed(long position, long index, List<Runnable> waiters) {}
+
+    private record InRound(long round, long sinceNanos, List<Runnable> waiters) {}
 
     private final Logs logs;
+    private final Deque<InRound> inRounds = new ArrayDeque<>();
     private final PeerCalls calls;
     private final Deque<Confirmed> confirmed = new ArrayDeque<>();
     private List<Runnable> unasked = new ArrayList<>();
-    private long askAfterNanos;
+    private final Deque<Unanswered> unanswered = new ArrayDeque<>();
+    private long batches;
+    private String asked = "";
+    private long askAfterNanos = Long.MIN_VALUE;
 
     ReadBarrier(Logs logs, PeerCalls calls) {
         this.logs = logs;
@@ -35,41 +50,75 @@ final class ReadBarrier {
     /** Positions mean nothing in another epoch, or while the tables are copied. */
     void clear() {
         confirmed.clear();
+        inRounds.clear();
         unasked.clear();
-        askAfterNanos = 0;
+        unanswered.clear();
+        askAfterNanos = Long.MIN_VALUE;
     }
 
     /** Returns the nanoseconds until it has more to do. */
     long poll(long nowNanos, long appliedPosition) {
-        while (!confirmed.isEmpty() && confirmed.getFirst().position <= appliedPosition) {
+        takeReadIndex();
+        while (!confirmed.isEmpty() && isReached(confirmed.getFirst(), appliedPosition)) {
             confirmed.removeFirst().waiters.forEach(Runnable::run);
         }
-        if (unasked.isEmpty()) {
+        while (!inRounds.isEmpty() && nowNanos - inRounds.getFirst().sinceNanos > FORGET_NANOS) {
+            inRounds.removeFirst();
+        }
+        long round = unasked.isEmpty() ? 0 : logs.requestReadIndex();
+        if (round != 0) {
+            inRounds.add(new InRound(round, nowNanos, unasked));
+            unasked = new ArrayList<>();
+        }
+        if (unasked.isEmpty() && unanswered.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < askAfterNanos) {
-            return askAfterNanos - nowNanos;
+        while (!unanswered.isEmpty() && nowNanos - unanswered.getFirst().sinceNanos > FORGET_NANOS) {
+            unanswered.removeFirst();
         }
-        List<Runnable> waiters = unasked;
-        unasked = new ArrayList<>();
-        if (!logs.leaderAddress().isEmpty()) {
-            askAfterNanos = nowNanos + ASK_AGAIN_NANOS;
-            calls.ask(logs.leaderAddress(), PeerCalls.Question.CONFIRMED_POSITION, new byte[0], answer -> {
-                askAfterNanos = 0;
+        String leader = logs.leaderAddress();
+        if (nowNanos >= askAfterNanos || !leader.equals(asked)) {
+            ask(leader, nowNanos);
+        }
+        return askAfterNanos - nowNanos;
+    }
+
+    /** An answer serves all who came before its question, so a lost question costs them no more than the next takes. */
+    private void ask(String leader, long nowNanos) {
+        if (!unasked.isEmpty()) {
+            unanswered.add(new Unanswered(++batches, nowNanos, unasked));
+            unasked = new ArrayList<>();
+        }
+        asked = leader;
+        askAfterNanos = nowNanos + ASK_AGAIN_NANOS;
+        long covered = batches;
+        if (!leader.isEmpty() && !unanswered.isEmpty()) {
+            calls.ask(leader, PeerCalls.Question.CONFIRMED_POSITION, new byte[0], answer -> {
                 long position = answer.readVarLong() - 1;
-                if (position >= 0) {
-                    confirmed.add(new Confirmed(position, waiters));
+                askAfterNanos = position < 0 ? nowNanos + AFTER_REFUSAL_NANOS : Long.MIN_VALUE;
+                while (position >= 0 && !unanswered.isEmpty() && unanswered.getFirst().number <= covered) {
+                    confirmed.add(new Confirmed(position, 0, unanswered.removeFirst().waiters));
                 }
             });
         }
-        return Long.MAX_VALUE;
+    }
+
+    private void takeReadIndex() {
+        while (!inRounds.isEmpty() && inRounds.getFirst().round <= logs.readRound()) {
+            confirmed.add(new Confirmed(0, logs.readIndex(), inRounds.removeFirst().waiters));
+        }
+    }
+
+    private boolean isReached(Confirmed awaited, long appliedPosition) {
+        return awaited.position <= appliedPosition && awaited.index <= logs.finishedIndex();
     }
 
     boolean awaitsLog() {
+        takeReadIndex();
         return !confirmed.isEmpty();
     }
 
     boolean canRelease(long appliedPosition) {
-        return !confirmed.isEmpty() && confirmed.getFirst().position <= appliedPosition;
+        return awaitsLog() && isReached(confirmed.getFirst(), appliedPosition);
     }
 }

@@ -2,8 +2,11 @@ package io.twinlog.node.replica;
 
 import io.twinlog.cluster.Logs;
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.Table;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
@@ -98,10 +101,26 @@ final class Registrar {
 
     /**
      * Ids skip as far as revisions do, so that two histories from one snapshot share none. They skip only a few if they would
-     * reach those of an era.
+     * reach those of an era. A standby's are its primary's.
      */
     private int nextIdAfter(Schema schema, long skipped) {
-        boolean inStep = schema.nextId() + skipped <= HIGHEST_ID_AFTER_SKIP;
-        return schema.nextId() + (int) (inStep ? skipped : Math.min(skipped, FEW_IDS));
+        if (Generations.isStandby(disk.epoch())) {
+            return schema.nextId();
+        }
+        int free = firstFreeId(schema);
+        boolean inStep = free + skipped <= HIGHEST_ID_AFTER_SKIP;
+        return free + (int) (inStep ? skipped : Math.min(skipped, FEW_IDS));
+    }
+
+    /** No {@link SchemaPoll} has checked this disk's counter yet, and every disk will store what is made of it. */
+    private static int firstFreeId(Schema schema) {
+        int free = schema.nextId();
+        for (Table table : schema.tables()) {
+            free = Math.max(free, table.id() + 1);
+            for (Index index : table.indexes()) {
+                free = Math.max(free, index.id() + 1);
+            }
+        }
+        return free;
     }
 }

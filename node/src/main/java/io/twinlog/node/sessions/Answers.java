@@ -1,6 +1,7 @@
 package io.twinlog.node.sessions;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -34,6 +35,8 @@ final class Answers implements Batch.Holder {
     /** A read needs no lock manager, so it is kept, and starts over if this one is deposed. */
     private final @Nullable Call[] reads = new Call[CallRunner.CALLS];
 
+    private final Tracer.@Nullable Trace[] traces = new Tracer.Trace[CallRunner.CALLS];
+
     private final long[] sequences = new long[CallRunner.CALLS];
     private final long[] positions = new long[CallRunner.CALLS];
     private final int[] resultEnds = new int[CallRunner.CALLS];
@@ -48,6 +51,7 @@ final class Answers implements Batch.Holder {
     private final List<Runnable> diskCommits = new ArrayList<>();
     private Schema schema = Schema.EMPTY;
     private long epoch;
+    private long publishedDiskIndex;
     private int count;
     private int placed;
     private int unplacedCommits;
@@ -61,22 +65,38 @@ final class Answers implements Batch.Holder {
     void open(MemoryState memory, long nowNanos) {
         batch.open(nowNanos);
         epoch = memory.epoch();
+        publishedDiskIndex = memory.publishedDiskIndex();
         schema = memory.schema();
     }
 
     /** @param wrote whether it takes a position of its own, and not that of the last write before it */
     void addDone(Call call, boolean wrote, ByteSink result) {
-        unplacedCommits += wrote ? 1 : 0;
-        unchanged += wrote ? 0 : 1;
-        results.writeRaw(result.array(), 0, result.size());
-
+        addResult(wrote, result);
         add(call, null);
     }
 
-    /** Keeps what the run wrote. A keyed request takes its position at once, so that nobody sees its record without it. */
+    private void addResult(boolean wrote, ByteSink result) {
+        unplacedCommits += wrote ? 1 : 0;
+        unchanged += wrote ? 0 : 1;
+        results.writeRaw(result.array(), 0, result.size());
+    }
+
+    /** Keeps what the run wrote. */
     void addCommit(Call call, DirectWorkspace run, ByteSink result, Tail tail) {
         long clientId = Objects.requireNonNull(call.binding).clientId();
         addDone(call, run.commit(clientId, call.encoded.sequence(), result), result);
+        placeIfKeyed(run, tail);
+    }
+
+    /** The same for a plain call. */
+    void addCommit(CallQueue.Sender sender, long sequence, DirectWorkspace run, ByteSink result, Tail tail) {
+        addResult(run.commit(sender.binding().clientId(), sequence, result), result);
+        add(sender.session(), sequence, 0);
+        placeIfKeyed(run, tail);
+    }
+
+    /** A keyed request takes its position at once, so that nobody sees its record without it. */
+    private void placeIfKeyed(DirectWorkspace run, Tail tail) {
         if (run.awaitsVersion()) {
             place(tail, run::noteVersion);
         }
@@ -88,7 +108,7 @@ final class Answers implements Batch.Holder {
     }
 
     /** The commit travels with the batch, so it reaches the loop after all that it read and before its client's next attach. */
-    void addDiskCommit(DiskCommitQueue log, DiskCommitQueue.Commit commit) {
+    void addDiskCommit(DiskCommitQueue log, DiskCommitQueue.Turn commit) {
         diskCommits.add(() -> log.submit(commit));
     }
 
@@ -99,21 +119,22 @@ final class Answers implements Batch.Holder {
     }
 
     void addFailed(Call call, Failure failure) {
+        boolean changesSchema = call.operation != null && call.takesLocks && !call.isOwn();
+        if (failure.code() == ErrorCode.FORBIDDEN || changesSchema) {
+            Authors.noteRefusal(call, failure);
+        }
         add(call, failure);
     }
 
     private void add(Call call, @Nullable Failure failure) {
-        if (call.session.intake.serial.onCall(batch.openedNanos())) {
-            batch.markUrgent();
-        }
-        sessions[count] = call.session;
+        Session session = call.session;
+        long sequence = call.encoded.sequence();
         failures[count] = failure;
+        traces[count] = worker.tracer.take(call);
         if (failure == null) {
             passes[count] = call.answerPass;
             call.answerPass = null;
         }
-        sequences[count] = call.encoded.sequence();
-        positions[count] = unplacedCommits;
         if (call.binding == null) {
             reads[count] = call;
             call.leaveLines();
@@ -121,9 +142,20 @@ final class Answers implements Batch.Holder {
         } else {
             worker.recycle(call);
         }
+        add(
+                session,
+                sequence,
+                failure == null ? 0 : 2L * String.valueOf(failure.getMessage()).length());
+    }
+
+    private void add(Session session, long sequence, long reasonBytes) {
+        if (session.intake.serial.onCall(batch.openedNanos())) {
+            batch.markUrgent();
+        }
+        sessions[count] = session;
+        sequences[count] = sequence;
+        positions[count] = unplacedCommits;
         resultEnds[count] = results.size();
-        long reasonBytes =
-                failure == null ? 0 : 2L * String.valueOf(failure.getMessage()).length();
         chargeEnds[count] = chargeAt(count) + resultLength(count) + reasonBytes;
         count++;
     }
@@ -187,10 +219,17 @@ final class Answers implements Batch.Holder {
                 outbox.sendIfNewer(schema);
                 outbox.holdBeside(passes[i], resultLength(i));
                 passes[i] = null;
-                outbox.sendDone(sequences[i], epoch, positions[i], results.array(), resultAt(i), resultLength(i));
+                outbox.sendDone(
+                        sequences[i],
+                        epoch,
+                        positions[i],
+                        publishedDiskIndex,
+                        results.array(),
+                        resultAt(i),
+                        resultLength(i));
             }
         }
-        end();
+        end(true);
     }
 
     /** Clients ask the next lock manager about their calls. Nobody will be asked about a read. */
@@ -205,7 +244,7 @@ final class Answers implements Batch.Holder {
                     read.session.intake.wake(read);
                 }
             }
-            end();
+            end(false);
         });
     }
 
@@ -232,13 +271,23 @@ final class Answers implements Batch.Holder {
         }
     }
 
-    private void end() {
+    private void end(boolean answered) {
         chargeResults(-1);
         for (int i = 0; i < count; i++) {
 
             Call read = reads[i];
             if (read != null) {
                 worker.recycle(read);
+            }
+            Tracer.Trace trace = traces[i];
+            if (trace != null) {
+                Failure failure = failures[i];
+                trace.end(
+                        "the memory log",
+                        !answered
+                                ? Tracer.ABANDONED
+                                : failure == null ? Tracer.OK : failure.code().label());
+                traces[i] = null;
             }
             reads[i] = null;
             sessions[i] = null;

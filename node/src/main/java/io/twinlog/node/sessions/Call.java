@@ -7,6 +7,7 @@ import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.Reservation;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.diskrows.FetchedRows;
+import io.twinlog.transactions.execute.ChainView;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.execute.ProgramSource;
 import io.twinlog.transactions.state.ClientRecord;
@@ -27,7 +28,32 @@ final class Call {
 
     static final long NOT_BOOKED = Long.MAX_VALUE;
 
+    /** What is known of earlier runs. */
+    enum History {
+        /** It cannot have run. */
+        NEW,
+        /** It was sent before and may have committed then, which only the loop can find out. */
+        MAY_HAVE_RUN,
+        /** It was sent before, and the loop has found that it never ran. */
+        NEVER_RAN
+    }
+
+    /** How current the tables must be for a read on a follower. */
+    sealed interface Freshness {
+        Freshness AS_ASKED = new AsAsked();
+        Freshness CURRENT = new Current();
+
+        record AsAsked() implements Freshness {}
+
+        /** A stale read has to be current after all. */
+        record Current() implements Freshness {}
+
+        /** These tables have been proved to hold all that was acknowledged before it. */
+        record Proved(MemoryState in) implements Freshness {}
+    }
+
     final EncodedCall encoded = new EncodedCall();
+    final CallTimes times = new CallTimes();
 
     Session session;
 
@@ -41,8 +67,7 @@ final class Call {
     /** Its caller has no room for larger results. */
     int mostResultBytes;
 
-    /** Whether it was sent before and may have committed then, which only the loop can find out. */
-    boolean mayHaveRun;
+    History history = History.NEW;
 
     /** Whether it may run only under the node's one permit for large runs. */
     boolean large;
@@ -67,6 +92,10 @@ final class Call {
     /** Whether it runs with private writes and takes locks, whatever its program suggests. */
     boolean takesLocks;
 
+    /** Null until it has met the write of a disk commit that it could follow. */
+    @Nullable
+    ChainView chain;
+
     /** When it first asked for locks, in microseconds, or zero. */
     long age;
 
@@ -80,15 +109,7 @@ final class Call {
     AdmissionQueue.@Nullable Pass answerPass;
     AdmissionQueue.@Nullable Pass diskPass;
 
-    /** For a read on a follower: the tables that have been proved to hold all that was acknowledged before it. */
-    @Nullable
-    MemoryState currentIn;
-
-    /** Whether a stale read has to be current after all. */
-    boolean mustBeCurrent;
-
-    /** Whether it was sent again, and the loop has found that it never ran. */
-    boolean wasLookedUp;
+    Freshness freshness = Freshness.AS_ASKED;
 
     /** When the cap on its credential's rate lets it run. */
     long bookedNanos = NOT_BOOKED;
@@ -110,6 +131,7 @@ final class Call {
 
     void read(Session owner, Inbox.@Nullable Frame from, ByteSource in, long sentAtNanos) {
         encoded.read(in);
+        times.begin(from == null ? sentAtNanos : from.arrivedNanos);
         session = owner;
         mostResultBytes = Integer.MAX_VALUE;
         frame = from == null ? null : from.retain();
@@ -124,10 +146,7 @@ final class Call {
      */
     boolean chargeForWaiting(boolean briefly) {
         dropDecoded();
-        long bytes = WAITING_BYTES
-                + wantedBytes
-                + (fetched == null ? 0 : fetched.bytes())
-                + (transaction == null ? 0 : transaction.heapBytes());
+        long bytes = WAITING_BYTES + heldBytes();
         Reservation payer = room;
         if (transaction != null && isPart()) {
             room.release();
@@ -142,6 +161,13 @@ final class Call {
             frame = null;
         }
         return true;
+    }
+
+    /** What its locks, and the disk rows that it wants or has, take. */
+    long heldBytes() {
+        return wantedBytes
+                + (fetched == null ? 0 : fetched.bytes())
+                + (transaction == null ? 0 : transaction.heapBytes());
     }
 
     /** Decoded, it can be many times the size that the call is charged. */
@@ -159,6 +185,18 @@ final class Call {
     @Nullable
     ClientRecord record() {
         return binding == null || isOwn() ? null : binding.record();
+    }
+
+    boolean mayHaveRun() {
+        return history == History.MAY_HAVE_RUN;
+    }
+
+    boolean wantsCurrent() {
+        return !encoded.isStaleRead() || !(freshness instanceof Freshness.AsAsked);
+    }
+
+    boolean isCurrentIn(MemoryState memory) {
+        return freshness instanceof Freshness.Proved(MemoryState proved) && proved.equals(memory);
     }
 
     boolean isPart() {
@@ -252,11 +290,13 @@ final class Call {
         encoded.clear();
         age = wantedBytes = timesBlocked = 0;
         operation = null;
+        chain = null;
         binding = null;
         program = null;
         prepared = null;
-        currentIn = null;
+        freshness = Freshness.AS_ASKED;
+        history = History.NEW;
         bookedNanos = NOT_BOOKED;
-        mayHaveRun = wasLookedUp = takesLocks = large = mustBeCurrent = waitedForLock = false;
+        takesLocks = large = waitedForLock = false;
     }
 }

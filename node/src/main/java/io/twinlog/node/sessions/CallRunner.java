@@ -4,20 +4,23 @@ import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.commit.ObjectPool;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.commit.Tail;
 import io.twinlog.transactions.diskrows.DiskRows;
+import io.twinlog.transactions.diskrows.FetchedRows;
 import io.twinlog.transactions.execute.CallFrame;
 import io.twinlog.transactions.execute.CallFrames;
 import io.twinlog.transactions.execute.DirectWorkspace;
 import io.twinlog.transactions.execute.LockingWorkspace;
+import io.twinlog.transactions.execute.Operation;
+import io.twinlog.transactions.execute.SiteOperations;
 import io.twinlog.transactions.execute.Workspace;
 import io.twinlog.transactions.execute.WritingWorkspace;
 import io.twinlog.transactions.state.MemoryState;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
  * Runs a batch of calls between safepoints, a step at a time. It first loads all their rows into the processor's cache. On
  * the lock manager it then runs them in groups: a group latches what it touches, takes its place in the log, and only then
  * lets its latches go. A call that meets another worker's latch is undone, ends its group, and is tried again, so no
- * worker ever waits while it holds a latch.
+ * worker waits for more than a moment while it holds a latch.
  */
 final class CallRunner {
     private static final Logger LOG = NodeLog.of(CallRunner.class);
@@ -39,10 +42,21 @@ final class CallRunner {
     /** Fewer would make the workers contend for the tail, and more for each other's latches. */
     private static final int GROUP_CALLS = 8;
 
+    /** While over one call in so many meets a latch, each is a group by itself. A busy row is then held only from its step to the commit. */
+    private static final int CALLS_PER_MEETING = 32;
+
+    /** So many meetings within a short time show that, and no more are remembered. */
+    private static final int MEETINGS_OF_A_CROWD = 8;
+
     // Work is counted in rows read, as Workspace.work does.
     private static final long WORK_PER_RUN = 20;
     private static final long GROUP_WORK = 600;
     private static final long BATCH_WORK = 16_000;
+
+    /** A run with less work and smaller results than these needs no place in any line, and little of the heap. */
+    private static final long PLAIN_WORK = 250;
+
+    private static final int PLAIN_RESULT_BYTES = 32 << 10;
 
     private static final long BATCH_BYTES = 256 << 10;
 
@@ -66,16 +80,17 @@ final class CallRunner {
     private static final Failure NOT_CAUGHT_UP =
             ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
 
+    private static final Failure NOT_PRIMARY = Generations.refusal();
+
     private final Worker worker;
     private final WorkerGroup place;
     private final DiskRows.Reader diskRows;
     private final CallFrames frames = new CallFrames(CALLS);
-    private final ArrayDeque<Call> loading = new ArrayDeque<>(CALLS);
     private final ByteSink result = new ByteSink(1024);
     private final ObjectPool<Answers> spareAnswers;
 
     /** The calls that are still to run. During a batch, the first has the frame {@link #nextFrame}. */
-    private final ArrayDeque<Call> calls = new ArrayDeque<>(CALLS);
+    final CallQueue calls = new CallQueue();
 
     /** The tools of the last stay. */
     private @Nullable ExecutionContext execution;
@@ -95,6 +110,11 @@ final class CallRunner {
     private long batchWork;
     private long groupWork;
     private int groupCalls;
+    private long latchesMet;
+
+    /** It rises with each latch that is met, and falls with each call. */
+    private int crowding;
+
     private int tries;
     private long lastSleepNanos;
     private long blockedSinceNanos = NOT_BLOCKED;
@@ -108,14 +128,6 @@ final class CallRunner {
 
     boolean isIdle() {
         return calls.isEmpty() && entry == Safepoint.Entry.REFUSED;
-    }
-
-    boolean isFull() {
-        return calls.size() == CALLS;
-    }
-
-    void add(Call call) {
-        calls.add(call);
     }
 
     /** False while so much waits for the memory log that new calls should not be taken. */
@@ -152,7 +164,10 @@ final class CallRunner {
         }
         if (calls.isEmpty()) {
             leave(tools);
-        } else if (++groupCalls == GROUP_CALLS || groupWork >= GROUP_WORK || nextFrame == frames.size()) {
+        } else if (++groupCalls == GROUP_CALLS
+                || isCrowded(tools)
+                || groupWork >= GROUP_WORK
+                || nextFrame == frames.size()) {
             endGroup(tools);
             if (entry == Safepoint.Entry.FREE && place.safepoint.isStopped()) {
                 leave(tools);
@@ -161,6 +176,16 @@ final class CallRunner {
             }
         }
         return 0;
+    }
+
+    private boolean isCrowded(ExecutionContext tools) {
+        long met = tools.tables.latchesMet();
+        crowding = Math.clamp(
+                crowding + (met == latchesMet ? -1L : CALLS_PER_MEETING),
+                0,
+                2 * MEETINGS_OF_A_CROWD * CALLS_PER_MEETING);
+        latchesMet = met;
+        return crowding > MEETINGS_OF_A_CROWD * CALLS_PER_MEETING / 2;
     }
 
     /** An entry is cut between batches, so a batch must be no larger than the links want an entry to be. */
@@ -198,16 +223,23 @@ final class CallRunner {
     /** Gives the first calls their frames, or ends the batch if none of the rest can run. */
     private void loadNext(@Nullable ExecutionContext tools) {
         clearFrames();
-        while (frames.size() < loadedAtOnce && frames.planBytes() < LOADED_PLAN_BYTES && !calls.isEmpty()) {
-            Call call = calls.removeFirst();
-            if (canRun(call, tools)) {
-                load(call, Objects.requireNonNull(tools));
+        boolean commits = tools != null && tools.writing != null && !tools.memory.isStandby();
+        int end = calls.end();
+        for (int at = calls.isEmpty() ? end : calls.first();
+                at < end && frames.size() < loadedAtOnce && frames.planBytes() < LOADED_PLAN_BYTES;
+                at++) {
+            CallQueue.Sender sender = calls.sender(at);
+            if (sender != null && commits && !sender.isGone()) {
+                loadPlain(at, sender, Objects.requireNonNull(tools));
+            } else if (calls.isTaken(at)) {
+                Call call = calls.remove(at);
+                if (canRun(call, tools)) {
+                    calls.restore(at, call);
+                    load(call, Objects.requireNonNull(tools));
+                }
             }
         }
         nextFrame = 0;
-        while (!loading.isEmpty()) {
-            calls.addFirst(loading.removeLast());
-        }
         if (tools != null && frames.size() > 0) {
             tools.lookahead.warm(frames);
         } else {
@@ -228,13 +260,14 @@ final class CallRunner {
 
     /** Returns false, having dealt with the call, unless these tables can answer it now. */
     private boolean canRun(Call call, @Nullable ExecutionContext tools) {
-        EncodedCall encoded = call.encoded;
-        boolean wantsCurrent = !encoded.isStaleRead() || call.mustBeCurrent;
+        boolean wantsCurrent = call.wantsCurrent();
         if (call.isOrphan()) {
             worker.recycle(call);
         } else if (tools == null || (tools.writing == null && wantsCurrent && !place.isFollowing())) {
             call.session.intake.refuse(call, NOT_CAUGHT_UP);
-        } else if (tools.writing == null && wantsCurrent && !tools.memory.equals(call.currentIn)) {
+        } else if (tools.memory.isStandby() && call.operation == null && !call.encoded.isStaleRead()) {
+            call.session.intake.refuse(call, NOT_PRIMARY);
+        } else if (tools.writing == null && wantsCurrent && !call.isCurrentIn(tools.memory)) {
             worker.parked.awaitCurrent(call, tools.memory);
         } else {
             return true;
@@ -244,7 +277,6 @@ final class CallRunner {
 
     /** Gives the call the next frame. */
     private void load(Call call, ExecutionContext tools) {
-        loading.add(call);
         CallFrame frame = frames.add();
         if (call.operation == null) {
             EncodedCall encoded = call.encoded;
@@ -259,10 +291,64 @@ final class CallRunner {
         }
     }
 
+    private void loadPlain(int at, CallQueue.Sender sender, ExecutionContext tools) {
+        allowSmall(tools.reader);
+        frames.add()
+                .load(
+                        calls.program(at).usable(false),
+                        tools.reader,
+                        sender.array(),
+                        calls.argumentsAt(at),
+                        calls.argumentsLength(at),
+                        sender.session().link().access());
+    }
+
     /** Returns false, with the call undone and still first, if it met a latch. */
     private boolean runFirst(ExecutionContext tools) {
-        Call call = calls.removeFirst();
+        int at = calls.first();
         CallFrame frame = frames.get(nextFrame++);
+        CallQueue.Sender sender = calls.sender(at);
+        if (sender == null
+                || sender.isGone()
+                || nowNanos >= calls.deadlineNanos(at)
+                || !sender.session().intake.expectsNothingOf(calls.programId(at))
+                || LockingWorkspace.isLikelyFor(frame)) {
+            return runCall(at, frame, tools);
+        }
+        return runPlain(at, sender, frame, tools);
+    }
+
+    /** Commits a small run that has come to its end. Any other is concluded like that of any call. */
+    private boolean runPlain(int at, CallQueue.Sender sender, CallFrame frame, ExecutionContext tools) {
+        LockingRuns writing = Objects.requireNonNull(tools.writing);
+        DirectWorkspace direct = writing.direct;
+        Session session = sender.session();
+        allowSmall(direct);
+        direct.capTables(session.intake.caps.tableBytes());
+        Failure failure = run(frame, calls.epoch(at), null, direct);
+        long work = WORK_PER_RUN + direct.work();
+        if (failure != null
+                || !direct.isFinished()
+                || work >= PLAIN_WORK
+                || result.size() > Math.min(allowance, Math.min(PLAIN_RESULT_BYTES, sender.mostResultBytes()))
+                || !worker.tracer.skips(session.traffic, sender.frame().arrivedNanos, work, nowNanos)) {
+            return conclude(at, calls.remove(at), frame, tools, direct, failure);
+        }
+        session.intake.chargePlain(work);
+        groupWork += work;
+        batchWork += work;
+        try {
+            writing.manager.room().checkCommit(direct, sender.binding().record(), result.size());
+        } catch (Failure refusal) {
+            return settle(at, calls.remove(at), frame, tools, direct, refusal);
+        }
+        Objects.requireNonNull(answers).addCommit(sender, calls.sequence(at), direct, result, writing.manager.tail());
+        calls.endPlain(at, sender);
+        return true;
+    }
+
+    private boolean runCall(int at, CallFrame frame, ExecutionContext tools) {
+        Call call = calls.remove(at);
         Intake intake = call.session.intake;
         if (intake.isShed(call, nowNanos)) {
             return true;
@@ -274,18 +360,30 @@ final class CallRunner {
             intake.refuse(call, gone);
             return true;
         }
-        Failure failure = run(call, frame, workspace);
+        return conclude(at, call, frame, tools, workspace, run(call, frame, workspace));
+    }
+
+    /** Charges for a run, and answers its call or has it wait. Returns false as {@link #runFirst} does. */
+    private boolean conclude(
+            int at,
+            Call call,
+            CallFrame frame,
+            ExecutionContext tools,
+            Workspace workspace,
+            @Nullable Failure failure) {
+        Intake intake = call.session.intake;
         if (workspace.obstacle() != Workspace.Obstacle.LATCH) {
             long work = WORK_PER_RUN + workspace.work();
             intake.charge(call, work, !workspace.missed().isEmpty());
             intake.noteSize(call, workspace.hasOutgrownAllowance());
+            worker.tracer.onRun(call, frame, work, nowNanos);
             groupWork += work;
             batchWork += work;
         }
-        boolean settled = settle(call, frame, tools, workspace, failure);
+        boolean settled = settle(at, call, frame, tools, workspace, failure);
         workspace.forgetMisses();
         if (!settled) {
-            calls.addFirst(call);
+            calls.restore(at, call);
             nextFrame--;
             return false;
         }
@@ -310,14 +408,24 @@ final class CallRunner {
         worker.heap.begin(suspect ? SUSPECT_RUN_BYTES : SMALL_RUN_BYTES, call.session.isOwn());
     }
 
+    private void allowSmall(Workspace workspace) {
+        workspace.setAllowance(allowance, false);
+        worker.heap.begin(SMALL_RUN_BYTES, false);
+    }
+
     private @Nullable Failure run(Call call, CallFrame frame, Workspace workspace) {
+        allow(call, workspace);
+        if (workspace instanceof WritingWorkspace writing) {
+            writing.capTables(call.session.intake.caps.tableBytes());
+        }
+        boolean isStandby = Objects.requireNonNull(execution).memory.isStandby();
+        Operation program = isStandby ? SiteOperations.onceWhole(frame) : frame;
+        return run(call.operation != null ? call.operation : program, call.encoded.epoch(), call.fetched, workspace);
+    }
+
+    private @Nullable Failure run(Operation operation, long epoch, @Nullable FetchedRows fetched, Workspace workspace) {
         try {
-            allow(call, workspace);
-            if (workspace instanceof WritingWorkspace writing) {
-                writing.capTables(call.session.intake.caps.tableBytes());
-            }
-            return workspace.run(
-                    call.operation != null ? call.operation : frame, call.encoded.epoch(), call.fetched, result);
+            return workspace.run(operation, epoch, fetched, result);
         } catch (RuntimeException bug) {
             LOG.error("A transaction failed unexpectedly", bug);
             return ErrorCode.INTERNAL.failure("the request failed unexpectedly and was undone: " + bug);
@@ -325,7 +433,7 @@ final class CallRunner {
     }
 
     /** Undoes a run that could not end, and has its call wait or run again. Returns false for at once. */
-    private boolean suspend(Call call, CallFrame frame, ExecutionContext tools, Workspace workspace) {
+    private boolean suspend(int at, Call call, CallFrame frame, ExecutionContext tools, Workspace workspace) {
         Workspace.Obstacle obstacle = workspace.obstacle();
         if (obstacle == Workspace.Obstacle.NONE && workspace instanceof LockingWorkspace locking) {
             Objects.requireNonNull(tools.writing).beforeFetch(call, locking, nowNanos);
@@ -345,7 +453,7 @@ final class CallRunner {
             worker.parked.awaitSpareNode(call);
         } else {
             call.large = true;
-            calls.addFirst(call);
+            calls.restore(at, call);
             putBackAll();
         }
         return true;
@@ -353,10 +461,15 @@ final class CallRunner {
 
     /** Answers the call, or has it wait. Returns false, with the run undone, if it should run again at once. */
     private boolean settle(
-            Call call, CallFrame frame, ExecutionContext tools, Workspace workspace, @Nullable Failure failure) {
+            int at,
+            Call call,
+            CallFrame frame,
+            ExecutionContext tools,
+            Workspace workspace,
+            @Nullable Failure failure) {
         try {
             if (!workspace.isFinished()) {
-                return suspend(call, frame, tools, workspace);
+                return suspend(at, call, frame, tools, workspace);
             } else if (failure != null) {
                 if (call.transaction != null) {
                     call.transaction.checkAlive();
@@ -417,10 +530,16 @@ final class CallRunner {
             call.session.outbox.holdBeside(call.answerPass, result.size());
             call.answerPass = null;
             call.session.outbox.sendDone(
-                    call.encoded.sequence(), memory.epoch(), memory.position(), result.array(), 0, result.size());
+                    call.encoded.sequence(),
+                    memory.epoch(),
+                    memory.position(),
+                    memory.publishedDiskIndex(),
+                    result.array(),
+                    0,
+                    result.size());
             worker.recycle(call);
-        } else if (isAboutSchema(failure) && !memory.equals(call.currentIn)) {
-            call.mustBeCurrent = true;
+        } else if (isAboutSchema(failure) && !call.isCurrentIn(memory)) {
+            call.freshness = Call.Freshness.CURRENT;
             call.session.intake.wake(call);
         } else {
             call.session.intake.refuse(call, failure);
@@ -468,9 +587,11 @@ final class CallRunner {
     }
 
     private void putBackAll() {
-        while (!calls.isEmpty()) {
-            Call call = calls.removeLast();
-            call.session.intake.putBack(call);
+        for (int at = calls.end() - 1; !calls.isEmpty(); at--) {
+            if (calls.isTaken(at)) {
+                Call call = calls.remove(at);
+                call.session.intake.putBack(call);
+            }
         }
     }
 

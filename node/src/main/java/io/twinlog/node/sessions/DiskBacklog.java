@@ -4,8 +4,9 @@ import io.twinlog.transactions.admission.MemoryPool;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One session's calls that wait for the disk. While they are many, no more of its calls are taken, so its credit shrinks and none
- * has to be refused. If the disk has stopped altogether they are taken after all, since they may not need it.
+ * One session's calls that wait for the disk. Its writes are held back in the client, by their {@link DiskCredit}. But no client knows
+ * which calls will miss the cache, or how many locks they take. So while many wait all the same, no more of its calls are taken, its credit shrinks and none has to be
+ * refused. If the disk has stopped altogether they are taken after all, since they may not need it.
  */
 final class DiskBacklog {
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -22,6 +23,7 @@ final class DiskBacklog {
     private final MemoryPool.Account waiting;
     private final long roomBytes;
     private int calls;
+    private int writes;
     private long movedNanos;
     private long lastWaitNanos;
     private long partsAwaitedUntilNanos = Long.MIN_VALUE;
@@ -31,12 +33,14 @@ final class DiskBacklog {
         this.roomBytes = roomBytes;
     }
 
-    void onWaitBegun(long nowNanos) {
+    void onWaitBegun(boolean isOfAWrite, long nowNanos) {
+        writes += isOfAWrite ? 1 : 0;
         movedNanos = calls++ == 0 ? nowNanos : movedNanos;
     }
 
     /** @param served false if the call was refused */
-    void onWaitEnded(boolean served, long beganNanos, long nowNanos) {
+    void onWaitEnded(boolean isOfAWrite, boolean served, long beganNanos, long nowNanos) {
+        writes -= isOfAWrite ? 1 : 0;
         calls--;
         if (served) {
             movedNanos = nowNanos;
@@ -49,13 +53,19 @@ final class DiskBacklog {
         return calls < FEW_CALLS;
     }
 
+    /** Whether a call with this much time left would probably run out of it while it waits behind the others. */
+    boolean wouldOutlast(long leftNanos) {
+        return !isSmall() && leftNanos < lastWaitNanos;
+    }
+
     /** Each trip of a transaction that others queue behind would wait behind the calls that are not taken. So more are taken. */
     void onAwaitedPart(long nowNanos) {
         partsAwaitedUntilNanos = nowNanos + PATIENCE_NANOS;
     }
 
     boolean isFull(long nowNanos) {
-        boolean keptShort = lastWaitNanos > LONG_WAIT_NANOS && nowNanos >= partsAwaitedUntilNanos;
+        boolean keptShort =
+                calls - writes >= FEW_CALLS && lastWaitNanos > LONG_WAIT_NANOS && nowNanos >= partsAwaitedUntilNanos;
         return calls > 0
                 && waiting.heldBytes() > roomBytes / (keptShort ? PART_IF_SLOW : PART_IF_QUICK)
                 && nowNanos - movedNanos < PATIENCE_NANOS;

@@ -1,9 +1,11 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.locks.LockOwner;
+import io.twinlog.transactions.state.Author;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.SchemaChange;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ public interface DiskCommitQueue {
     /**
      * A transaction that has run and holds all its locks. Nothing wounds it, times it out or refuses it any more.
      *
+     * @param usesMemory false if it rests on disk rows alone
      * @param reserved its room in the memory tables
      * @param pass its room in the disk log
      */
@@ -22,10 +25,39 @@ public interface DiskCommitQueue {
             byte[] result,
             @Nullable SchemaChange schemaChange,
             byte[] writes,
+            Author author,
+            boolean usesMemory,
             LockOwner locks,
             MemoryQuota.Reserved reserved,
             AdmissionQueue.Pass pass,
-            Consumer<Reply> caller) {}
+            Consumer<Reply> caller)
+            implements Turn {}
+
+    /**
+     * A transaction that has read the writes of commits on their way, and has then written nothing. It has a turn among them, and
+     * leaves no record.
+     *
+     * @param failure null if it has a result
+     */
+    record Reading(
+            CallId call,
+            byte[] result,
+            @Nullable Failure failure,
+            LockOwner locks,
+            AdmissionQueue.Pass pass,
+            Consumer<Reply> caller)
+            implements Turn {}
+
+    /** What has a {@linkplain LockOwner#turn turn}. Later ones wait for it, so it must be submitted. */
+    sealed interface Turn {
+        CallId call();
+
+        LockOwner locks();
+
+        AdmissionQueue.Pass pass();
+
+        Consumer<Reply> caller();
+    }
 
     /** From any thread. Throws a {@link io.twinlog.protocol.Failure} while too few disks work. */
     void checkDisks();
@@ -40,5 +72,5 @@ public interface DiskCommitQueue {
     void takeRoom(long clientId, String credential, int resultBytes);
 
     /** On the loop, once the entries of the memory log hold all that the transaction read. */
-    void submit(Commit commit);
+    void submit(Turn turn);
 }

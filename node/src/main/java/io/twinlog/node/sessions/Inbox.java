@@ -7,6 +7,7 @@ import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a session's bytes into frames, and keeps them undecoded until their turn. Each is paid for from its first byte. */
@@ -22,6 +23,16 @@ final class Inbox {
 
     final class Frame {
         final long arrivedNanos;
+
+        /** What the client had last said of when its calls were made, before this frame. */
+        long sentAtNanos = Long.MAX_VALUE;
+
+        /** When the first of its calls should be {@linkplain ExpiredCalls refused out of turn}. */
+        long expiresNanos = Long.MAX_VALUE;
+
+        /** Where the calls begin that have been. */
+        private @Nullable BitSet refused;
+
         private final FrameBuffers.Buffer buffer;
         private final int start;
         private final int size;
@@ -39,6 +50,19 @@ final class Inbox {
         /** They are overwritten once the frame has no users. */
         ByteSource messages() {
             return new ByteSource(buffer.bytes, start, size);
+        }
+
+        void noteRefused(int position) {
+            refused = refused == null ? new BitSet() : refused;
+            refused.set(position - start);
+        }
+
+        boolean hasRefusals() {
+            return refused != null;
+        }
+
+        boolean isRefused(int position) {
+            return refused != null && refused.get(position - start);
         }
 
         Frame retain() {
@@ -191,6 +215,15 @@ final class Inbox {
             unread = first().messages();
         }
         return unread;
+    }
+
+    Iterable<Frame> frames() {
+        return frames;
+    }
+
+    /** Whether the message at this position of one of its frames has yet to be taken. */
+    boolean isUnread(Frame frame, int position) {
+        return unread == null || !frame.equals(first()) || position >= unread.position();
     }
 
     Frame first() {

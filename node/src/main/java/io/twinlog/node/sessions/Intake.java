@@ -23,6 +23,8 @@ import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.ProgramSource;
 import io.twinlog.transactions.execute.SchemaChanges;
+import io.twinlog.transactions.execute.SiteOperations;
+import io.twinlog.transactions.site.SiteRequest;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,7 +34,7 @@ import org.slf4j.Logger;
 
 /**
  * Takes a session's calls from its inbox in order. Each is dropped, refused, handed to the loop, held back for lack of
- * room, or given to the worker to run. This is the one place where a call is shed, and it happens before any work on it.
+ * room, or given to the worker to run. A call is shed before any work on it: here, or by {@link ExpiredCalls}.
  */
 final class Intake {
     private static final Logger LOG = NodeLog.of(Intake.class);
@@ -45,6 +47,8 @@ final class Intake {
     private static final Failure LOOP_BUSY =
             ErrorCode.OVERLOADED.failure("the credential reads the change log or past tables too often");
     private static final Failure TOO_LATE = ErrorCode.TIMED_OUT.failure("its time ran out before it could run");
+    private static final Failure TOO_LATE_TO_READ =
+            ErrorCode.TIMED_OUT.failure("it has too little time left to wait for a disk read");
     /** A call that has waited this long for its turn shows that more is asked for than the cluster can do. */
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -93,6 +97,7 @@ final class Intake {
     private AdmissionQueue.@Nullable Pass preparing;
 
     private long largeProgram = NO_PROGRAM;
+    private long coldProgram = NO_PROGRAM;
 
     Intake(Session session) {
         this.session = session;
@@ -121,9 +126,7 @@ final class Intake {
     }
 
     private void grantCredit() {
-        if (session.takesCredit()) {
-            session.outbox.send(new Reply.Credit(credit.grant()));
-        }
+        session.outbox.send(new Reply.Credit(credit.grant()));
     }
 
     /** A confirmation may name calls that their client has given up on, and that are still in the inbox. */
@@ -142,6 +145,7 @@ final class Intake {
     void screenCall(Inbox.Frame frame, ByteSource in) {
         int start = in.position();
         worker.screened.read(in);
+        session.expired.onArrived(frame, worker.screened);
         if (worker.screened.isRenewal() && binding != null) {
             Call call = worker.newCall(session);
             call.read(session, frame, new ByteSource(in.array(), start, in.position() - start), frame.arrivedNanos);
@@ -220,7 +224,7 @@ final class Intake {
             }
             if (call != null && !isShed(call, nowNanos)) {
                 call.large |= isLikelyLarge(call);
-                if (isNew && !call.mayHaveRun && session.link().hasLookUps()) {
+                if (isNew && !call.mayHaveRun() && session.link().hasLookUps()) {
                     // This call would overtake those that were sent again before it.
                     putBack(call);
                     stall();
@@ -234,6 +238,82 @@ final class Intake {
             share.charge(1);
         }
         return null;
+    }
+
+    /**
+     * Takes the plain calls that come next in the first frame, and returns their bytes. It follows a call that {@link #next} has given, so
+     * the turn has room. Whatever it leaves is for {@code next} to judge.
+     */
+    long takePlain(CallQueue queue, long roomBytes, long nowNanos) {
+        SessionBinding bound = binding;
+        ByteSource in = session.inbox.unread();
+        if (bound == null || in == null || !mayTakePlain(nowNanos)) {
+            return 0;
+        }
+        Inbox.Frame frame = session.inbox.first();
+        long sentAt = Math.min(sentAtNanos, frame.arrivedNanos);
+        CallQueue.Sender sender = new CallQueue.Sender(
+                session, bound, frame, in.array(), sentAt, resultLimit > 0 ? resultLimit : Integer.MAX_VALUE);
+        ByteSource ahead = new ByteSource(in.array(), in.position(), in.remaining());
+        EncodedCall call = worker.screened;
+        int bytes = 0;
+        while (bytes < roomBytes && !queue.isFull() && ahead.hasRemaining() && EncodedCall.comesNext(ahead)) {
+            call.read(ahead);
+            long deadlineNanos = sentAt + TimeUnit.MILLISECONDS.toNanos(call.timeoutMs());
+            SessionPrograms.Slot program = nowNanos < deadlineNanos ? programIfPlain(call) : null;
+            if (program == null) {
+                break;
+            }
+            queue.addPlain(sender, call, program, deadlineNanos);
+            credit.onTaken(call.timeoutMs());
+            lastSequence = call.sequence();
+            bytes += call.bytes();
+        }
+        call.clear();
+        in.skip(bytes);
+        arrivedNanos = bytes > 0 ? Math.min(arrivedNanos, frame.arrivedNanos) : arrivedNanos;
+        return bytes;
+    }
+
+    private boolean mayTakePlain(long nowNanos) {
+        return !stalled
+                && toTakeAgain().isEmpty()
+                && !session.isOwn()
+                && !session.inbox.first().hasRefusals()
+                && !session.link().hasLookUps()
+                && !session.diskBacklog.isFull(nowNanos)
+                && !caps.limitsRate()
+                && !bulk.lastWasBulk()
+                && !bulk.rests(nowNanos);
+    }
+
+    private SessionPrograms.@Nullable Slot programIfPlain(EncodedCall call) {
+        if (!call.isRun()
+                || call.preparedId() < 0
+                || call.firstSent() != null
+                || call.bytes() > Call.SMALL_BYTES
+                || isSettled(call.sequence())
+                || !expectsNothingOf(call.preparedId())) {
+            return null;
+        }
+        SessionPrograms.Slot slot = programs.get(call.preparedId());
+        try {
+            call.check();
+        } catch (RuntimeException reportedInItsTurn) {
+            return null;
+        }
+        return slot.refusal() == null && slot.bytes() <= Call.SMALL_BYTES ? slot : null;
+    }
+
+    /** Whether a call of this prepared program is likely neither to be large nor to need the disk. */
+    boolean expectsNothingOf(int preparedId) {
+        long program = programOf(preparedId, false);
+        return program != largeProgram && program != coldProgram;
+    }
+
+    void chargePlain(long work) {
+        bulk.onRun(work, 0);
+        share.charge(work);
     }
 
     /** A call is not taken for large if that would get it refused. */
@@ -264,9 +344,9 @@ final class Intake {
             return false;
         }
         Request request = RequestDecoder.read(in);
-        if (request instanceof Request.SentAt sent) {
-            sentAtNanos = TimeUnit.MICROSECONDS.toNanos(sent.nodeMicros());
-        } else if (request instanceof Request.ResultLimit limit) {
+        sentAtNanos = ExpiredCalls.sentAtAfter(request, sentAtNanos);
+        session.expired.onTaken(request);
+        if (request instanceof Request.ResultLimit limit) {
             resultLimit = limit.bytes();
         } else if (request instanceof Request.Attach || request instanceof Request.Unwatch) {
             session.link().hand(request);
@@ -283,6 +363,7 @@ final class Intake {
     /** Returns null for a call that gets no answer here. */
     private @Nullable Call read(ByteSource in) {
         Inbox.Frame frame = session.inbox.first();
+        boolean isRefused = frame.isRefused(in.position());
         Call call = worker.newCall(session);
         call.read(session, frame, in, Math.min(sentAtNanos, frame.arrivedNanos));
         EncodedCall encoded = call.encoded;
@@ -292,16 +373,22 @@ final class Intake {
                 arrivedNanos = Math.min(arrivedNanos, frame.arrivedNanos);
             }
             long sequence = encoded.sequence();
-            if (binding == null || encoded.isRenewal() || sequence <= lastSequence || isConfirmed(sequence)) {
+            if (binding == null || encoded.isRenewal() || isSettled(sequence)) {
                 worker.recycle(call);
                 return null;
             }
             lastSequence = sequence;
             call.binding = binding;
             Request.FirstSent firstSent = encoded.firstSent();
-            call.mayHaveRun = firstSent != null
+            if (firstSent != null
                     && (sequence <= binding.highestRecorded()
-                            || !firstSent.session().equals(boundRecord));
+                            || !firstSent.session().equals(boundRecord))) {
+                call.history = Call.History.MAY_HAVE_RUN;
+            }
+        }
+        if (isRefused) {
+            worker.recycle(call);
+            return null;
         }
         if (resultLimit > 0 && encoded.isRun()) {
             call.mostResultBytes = resultLimit;
@@ -315,12 +402,24 @@ final class Intake {
         return call;
     }
 
-    private boolean isConfirmed(long sequence) {
-        return sequence < confirmedBelow && Arrays.binarySearch(unconfirmed, sequence) < 0;
+    /** Whether a call with this number has been taken, or its client has given up on it. */
+    private boolean isSettled(long sequence) {
+        return sequence <= lastSequence
+                || (sequence < confirmedBelow && Arrays.binarySearch(unconfirmed, sequence) < 0);
+    }
+
+    /** For a call in the inbox that has never run. Returns false if nobody waits for its answer. */
+    boolean refuseOutOfTurn(EncodedCall call) {
+        boolean isAwaited = call.isLocal() || (binding != null && binding.isLive() && !isSettled(call.sequence()));
+        if (isAwaited) {
+            session.outbox.send(
+                    new Reply.Failed(call.sequence(), place.pong().epoch(), TOO_LATE.code(), TOO_LATE.getMessage()));
+        }
+        return isAwaited;
     }
 
     private static boolean runsHere(Call call) {
-        return call.encoded.isRead() || !(call.mayHaveRun || call.encoded.isLocal() || call.encoded.isAboutLease());
+        return call.encoded.isRead() || !(call.mayHaveRun() || call.encoded.isLocal() || call.encoded.isAboutLease());
     }
 
     /** Ends a call that nobody waits for any more. The loop does the same for the calls that it is handed. */
@@ -329,10 +428,22 @@ final class Intake {
             worker.recycle(call);
         } else if (nowNanos >= call.deadlineNanos && runsHere(call)) {
             refuse(call, TOO_LATE);
+        } else if (isLikelyCold(call) && session.diskBacklog.wouldOutlast(call.deadlineNanos - nowNanos)) {
+            refuse(call, TOO_LATE_TO_READ);
         } else {
             return false;
         }
         return true;
+    }
+
+    /** Whether it has yet to run, and the last first run of its program needed the disk. */
+    private boolean isLikelyCold(Call call) {
+        return coldProgram != NO_PROGRAM
+                && call.fetched == null
+                && call.transaction == null
+                && runsHere(call)
+                && call.encoded.hasProgram()
+                && programOf(call.encoded) == coldProgram;
     }
 
     /** Returns true if the call is ready to run here. Otherwise it has been dealt with, or the session is stalled. */
@@ -340,7 +451,7 @@ final class Intake {
         if (call.bookedNanos == Call.NOT_BOOKED) {
 
             // One that may have run must learn its outcome. It is booked if it has not.
-            call.bookedNanos = call.mayHaveRun ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
+            call.bookedNanos = call.mayHaveRun() ? Long.MIN_VALUE : caps.book(nowNanos, call.deadlineNanos);
         }
         if (call.bookedNanos >= call.deadlineNanos) {
             refuse(call, OVER_RATE);
@@ -376,7 +487,7 @@ final class Intake {
 
     /** A call that may have run is looked up first, and comes here again if it has not. */
     private boolean findsHeapFull(Call call) {
-        return !call.mayHaveRun
+        return !call.mayHaveRun()
                 && ((call.encoded.bytes() > Call.SMALL_BYTES && place.heap.isNearlyFull())
                         || !place.hasRoomBesideDiskLog(call, 0));
     }
@@ -409,7 +520,11 @@ final class Intake {
 
     /** Programs that come whole are told apart only as reads and others. */
     private static long programOf(EncodedCall call) {
-        return 2L * call.preparedId() + (call.isRead() ? 1 : 0);
+        return programOf(call.preparedId(), call.isRead());
+    }
+
+    private static long programOf(int preparedId, boolean isRead) {
+        return 2L * preparedId + (isRead ? 1 : 0);
     }
 
     private boolean mayPrepareLarge() {
@@ -449,12 +564,12 @@ final class Intake {
             return;
         }
         call.encoded.check();
-        if (call.prepared != null && call.mayHaveRun && call.prepared.foundNoRoom()) {
+        if (call.prepared != null && call.mayHaveRun() && call.prepared.foundNoRoom()) {
             // Its record can be looked up without its program. If it never ran, it is refused then, and comes again
             // whole.
             return;
         } else if (call.prepared != null) {
-            call.program = call.prepared.usable(call.mayHaveRun);
+            call.program = call.prepared.usable(call.mayHaveRun());
         } else if (call.encoded.hasProgram()) {
             Program inline = call.encoded.inlineProgram();
             accessOf(call).check(inline);
@@ -462,19 +577,29 @@ final class Intake {
         } else if (!call.encoded.isLocal() && !call.encoded.isAboutLease()) {
             Command command = call.encoded.decode(null).command();
             accessOf(call).check(command);
-            call.operation = SchemaChanges.of(command);
-            call.takesLocks = !(command instanceof Command.ReadSchema);
+            if (command instanceof Command.Site site) {
+                SiteRequest request = SiteRequest.decode(site.request());
+                call.operation = new SiteOperations(
+                        request,
+                        !session.link().principal().isEmpty(),
+                        place.clock::wallMillis,
+                        words -> Authors.note(session, words));
+                call.takesLocks = request.writes();
+            } else {
+                call.operation = SchemaChanges.of(command);
+                call.takesLocks = !(command instanceof Command.ReadSchema);
+            }
         }
     }
 
     private Access accessOf(Call call) {
-        return call.mayHaveRun ? Access.OPEN : session.link().access();
+        return call.mayHaveRun() ? Access.OPEN : session.link().access();
     }
 
     /** Has the loop look up a call that may have run, or else answer it. */
     private void handOver(Call call) {
         share.charge(call.encoded.bytes() / 8);
-        if (call.mayHaveRun) {
+        if (call.mayHaveRun()) {
             session.link().lookUp(call, asResent(call));
             call.dropDecoded();
             call.leaveRunLine();
@@ -503,12 +628,12 @@ final class Intake {
     }
 
     void onLookedUp(Call call, boolean neverRan) {
-        call.mayHaveRun = false;
+        call.history = Call.History.NEVER_RAN;
         // Its rights are checked now.
         call.program = null;
         call.bookedNanos = Call.NOT_BOOKED;
         if (neverRan && !session.isClosed()) {
-            call.wasLookedUp = true;
+
             queueOf(call).addLast(call);
             share.join();
         } else {
@@ -519,8 +644,9 @@ final class Intake {
 
     /** For a refusal that says nothing about the data, and so need not wait for the log. */
     void refuse(Call call, Failure failure) {
-        ErrorCode code = call.mayHaveRun ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
+        ErrorCode code = call.mayHaveRun() ? ErrorCode.UNKNOWN_OUTCOME : failure.code();
 
+        worker.tracer.onRefused(call, failure);
         if (call.isPart()) {
             worker.transactions.onRefused(call);
         }
@@ -550,7 +676,7 @@ final class Intake {
     }
 
     private ArrayDeque<Call> queueOf(Call call) {
-        return isAwaited(call) ? awaited : call.wasLookedUp ? resent : returned;
+        return isAwaited(call) ? awaited : call.history == Call.History.NEVER_RAN ? resent : returned;
     }
 
     /** The store's own calls all run in the order in which they were woken. Fetched rows are not held through a later call's rest. */
@@ -578,7 +704,11 @@ final class Intake {
 
     /** The store's own sweeps and builds read one page at a time, and do not pay for that. */
     void charge(Call call, long work, boolean missed) {
+        if (!missed && isLikelyCold(call)) {
+            coldProgram = NO_PROGRAM;
+        }
         if (missed && !session.isOwn()) {
+            coldProgram = programOf(call.encoded);
             bulk.onRunThatMissed(work);
         } else {
             bulk.onRun(work, call.fetched == null || session.isOwn() ? 0 : call.fetched.bytes());
@@ -592,16 +722,20 @@ final class Intake {
         if (arrivedNanos != Long.MAX_VALUE) {
             long waitNanos = nowNanos - arrivedNanos;
             arrivedNanos = Long.MAX_VALUE;
-            if (credit.endTurn(waitNanos, nowNanos)) {
+            if (credit.endTurn(waitNanos, !hasCalls(), nowNanos)) {
                 grantCredit();
             }
             if (waitNanos > BACKLOG_NANOS && place.view() instanceof TableView.Leading leading) {
                 leading.tail().noteBacklog();
             }
         }
-        if (!stalled && (!toTakeAgain().isEmpty() || session.inbox.unread() != null)) {
+        if (!stalled && hasCalls()) {
             share.join();
         }
+    }
+
+    private boolean hasCalls() {
+        return !toTakeAgain().isEmpty() || session.inbox.unread() != null;
     }
 
     /** A session that has no room for replies must hold up nobody else. */

@@ -1,16 +1,23 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Reply;
+import io.twinlog.transactions.admission.AdmissionQueue;
+import io.twinlog.transactions.execute.ChainView;
 import io.twinlog.transactions.execute.DirectWorkspace;
 import io.twinlog.transactions.execute.LockingWorkspace;
 import io.twinlog.transactions.execute.MemoryQuota;
 import io.twinlog.transactions.execute.Workspace;
+import io.twinlog.transactions.locks.Chain;
 import io.twinlog.transactions.locks.LockOwner;
+import io.twinlog.transactions.state.Author;
 import io.twinlog.transactions.state.CallId;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockingRuns {
     /** The disk log holds this many small commits. More would only wait where no deadline can drop them. */
-    private static final int MOST_DISK_COMMITS = 1024;
+    private static final int MOST_DISK_COMMITS = 8192;
 
     private final Worker worker;
     private final WorkerGroup place;
@@ -39,7 +46,15 @@ final class LockingRuns {
     /** Throws a {@link Failure} for a part whose transaction is gone. */
     LockingWorkspace workspaceFor(Call call, long nowNanos) {
         if (!call.isPart()) {
-            return tools.newLockingWorkspace();
+            if (call.chain != null
+                    && call.chain.hasEnded()
+                    && call.transaction != null
+                    && call.transaction.owner.isChained()) {
+                call.dropOneShotLocks();
+            }
+            LockingWorkspace workspace = tools.newLockingWorkspace();
+            workspace.lookThrough(call.chain);
+            return workspace;
         }
         LockingTransaction transaction = worker.transactions.of(call, manager.locks(), tools, nowNanos);
         transaction.checkAlive();
@@ -62,14 +77,18 @@ final class LockingRuns {
         if (call.commits()) {
             manager.room().checkCommit(run, call.record(), result.size());
         }
-        boolean locks = onDisk || call.alwaysLocks();
-        if (!locks) {
+        ChainView chain = call.chain != null && call.chain.sawACommit() ? call.chain : null;
+        if (chain != null && !onDisk && run.hasWritten()) {
+            // Its writes would go to the memory log at once, ahead of what it has read.
+            chain.end();
+            run.discard();
+            return false;
+        } else if (onDisk || chain != null) {
+            return !hasRoomOnDisk(call, run, result.size()) || takeTurn(call, run, result, answers, nowNanos);
+        } else if (!call.alwaysLocks()) {
             // An earlier run may have asked for locks, on the guess that it would write a disk table.
             call.dropOneShotLocks();
-        }
-        boolean goesOn =
-                (!onDisk || hasRoomOnDisk(call, run, result.size())) && (!locks || hasLocks(call, run, nowNanos));
-        if (!goesOn) {
+        } else if (!hasLocks(call, run, nowNanos)) {
             return true;
         }
         Command.Ending ending = call.encoded.ending();
@@ -84,7 +103,7 @@ final class LockingRuns {
             answers.addDone(call, false, result);
             return true;
         }
-        return onDisk ? commitOnDisk(call, run, result, answers) : commitInMemory(call, run, result, answers);
+        return commitInMemory(call, run, result, answers);
     }
 
     private static long clientIdOf(Call call) {
@@ -127,41 +146,83 @@ final class LockingRuns {
     }
 
     private @Nullable LockOwner takeLocks(Call call, LockingWorkspace run, long nowNanos) {
+        return run.takeLocks(manager.locks(), transactionOf(call, nowNanos).owner, nowNanos, call.deadlineNanos);
+    }
+
+    private LockingTransaction transactionOf(Call call, long nowNanos) {
         LockingTransaction transaction = call.transaction;
         if (transaction == null || (!call.isPart() && transaction.owner.isReleased())) {
             call.age = call.age != 0 ? call.age : TimeUnit.NANOSECONDS.toMicros(nowNanos);
             transaction = new LockingTransaction(call, manager.locks(), call.age, null, null);
             call.transaction = transaction;
         }
-        return run.takeLocks(manager.locks(), transaction.owner, nowNanos, call.deadlineNanos);
+        return transaction;
     }
 
-    private boolean commitOnDisk(Call call, LockingWorkspace run, ByteSink result, Answers answers) {
-        LockingTransaction transaction = Objects.requireNonNull(call.transaction);
+    /** Sends the run to the disk log, or parks its call. Returns false if it must run again, to see its predecessors' writes. */
+    private boolean takeTurn(Call call, LockingWorkspace run, ByteSink result, Answers answers, long nowNanos) {
         place.checkRoomForCopies(call, run, result.size());
+        LockOwner owner = transactionOf(call, nowNanos).owner;
+        // The store's own operations write rows that they have not locked, or the schema.
+        boolean chains = call.operation == null && tools.memory.hasReached(FeatureLevel.RELEASE_0_8);
+        long seenThrough = !chains || call.isPart() ? Chain.WAITS : call.chain == null ? 0 : call.chain.seenThrough();
         MemoryQuota.Reserved reserved = manager.room().reserve(run);
-        if (!manager.locks().startCommitting(transaction.owner)) {
-            manager.room().release(reserved);
-            run.discard();
-            return false;
+        LockOwner blocker;
+        try {
+            blocker = run.takeLocksForDisk(manager.locks(), owner, seenThrough, chains, nowNanos, call.deadlineNanos);
+        } finally {
+            if (owner.turn() == 0) {
+                manager.room().release(reserved);
+            }
         }
-        transaction.owner.onDiskCommit();
-        manager.diskLog().takeRoom(clientIdOf(call), call.session.link().principal(), result.size());
-        answers.addDiskCommit(
-                manager.diskLog(),
-                new DiskCommitQueue.Commit(
-                        new CallId(clientIdOf(call), call.encoded.sequence()),
-                        result.toByteArray(),
-                        run.schemaChange(),
-                        run.takeWrites(),
-                        transaction.handOver(),
-                        reserved,
-                        Objects.requireNonNull(call.diskPass),
-                        call.session.link()::send));
-        call.transaction = null;
-        call.diskPass = null;
-        worker.recycle(call);
-        return true;
+        if (owner.turn() != 0) {
+            answers.addDiskCommit(manager.diskLog(), turnOf(call, run, result, reserved));
+            call.transaction = null;
+            call.diskPass = null;
+            worker.recycle(call);
+            return true;
+        }
+        run.discard();
+        if (owner.missedAWrite() && call.chain == null) {
+            call.chain = new ChainView(manager.locks());
+            call.takesLocks = true;
+        }
+        if (blocker != null) {
+            worker.parked.awaitRelease(call, blocker);
+            if (owner.missedItsBlockersTurn()) {
+                worker.parked.wake(call);
+            }
+        }
+        return blocker != null;
+    }
+
+    private DiskCommitQueue.Turn turnOf(
+            Call call, LockingWorkspace run, ByteSink result, MemoryQuota.Reserved reserved) {
+        CallId id = new CallId(clientIdOf(call), call.encoded.sequence());
+        LockOwner locks = Objects.requireNonNull(call.transaction).handOver();
+        AdmissionQueue.Pass pass = Objects.requireNonNull(call.diskPass);
+        LoopLink caller = call.session.link();
+        Consumer<Reply> answer = worker.tracer.followToDisk(call, caller::send);
+        if (!run.commitsOnDisk()) {
+            manager.room().release(reserved);
+            Failure failure = Objects.requireNonNull(call.chain).verdict();
+            return new DiskCommitQueue.Reading(id, result.toByteArray(), failure, locks, pass, answer);
+        }
+        manager.diskLog().takeRoom(id.clientId(), caller.principal(), result.size());
+        byte[] writes = run.takeWrites();
+        Author author = Authors.of(call, run, writes, tools.memory);
+        boolean usesMemory = run.usesMemory() || call.operation != null;
+        return new DiskCommitQueue.Commit(
+                id,
+                result.toByteArray(),
+                run.schemaChange(),
+                writes,
+                author,
+                usesMemory,
+                locks,
+                reserved,
+                pass,
+                answer);
     }
 
     /** A call that was expected to write a disk table and did not may hold no locks, so it may still meet one here. */

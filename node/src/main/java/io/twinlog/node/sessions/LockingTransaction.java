@@ -30,6 +30,9 @@ final class LockingTransaction {
     /** Pays for an interactive transaction, and for its part while that waits. */
     final Reservation room;
 
+    /** Whether it has been woken from a line for a lock before the one ahead of it had passed that on. */
+    boolean wasWokenEarly;
+
     /** Null while an interactive transaction waits for its client. */
     @Nullable
     Call call;
@@ -51,8 +54,9 @@ final class LockingTransaction {
         this.id = id;
         this.workspace = workspace;
         this.room = new Reservation(place.budget.waiting());
-        this.lifetimeEndNanos = place.clock.nowNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.TRANSACTION_LIFETIME_MS);
-        this.owner = locks.newOwner(age, () -> {
+        long now = place.clock.nowNanos();
+        this.lifetimeEndNanos = now + TimeUnit.MILLISECONDS.toNanos(Limits.TRANSACTION_LIFETIME_MS);
+        this.owner = locks.newOwner(age, session.traffic.origin, now, () -> {
             place.counters.countWound();
             session.worker.execute(() -> abort(WOUNDED));
         });

@@ -8,6 +8,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.SessionBinding;
+import io.twinlog.transactions.locks.Origin;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -221,6 +222,16 @@ final class LoopLink implements ClientConnection {
     @Override
     public String principal() {
         return access.principal();
+    }
+
+    @Override
+    public Origin origin() {
+        return session.traffic.origin;
+    }
+
+    @Override
+    public boolean mayRead(String table) {
+        return access.mayRead(table);
     }
 
     @Override

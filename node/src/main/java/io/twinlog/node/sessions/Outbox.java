@@ -21,8 +21,8 @@ final class Outbox {
     private final FrameQueue queue;
     private final MemoryPool.Account account;
     private final Runnable onBacklog;
-    private SchemaFeed schemaFeed;
     private SchemaEdition sentSchema = SchemaEdition.NONE;
+    private boolean sendsCounterparts;
     private boolean awaitsFlush;
     private boolean closed;
     private volatile boolean silenced;
@@ -40,7 +40,6 @@ final class Outbox {
     /** @param onBacklog is run when a flush leaves bytes behind; {@link #review} must then be called now and then */
     Outbox(WorkerGroup place, ReplyWriter writer, Outlet outlet, MemoryPool.Account account, Runnable onBacklog) {
         this.place = place;
-        this.schemaFeed = place.plainSchemaFeed;
         this.writer = writer;
         this.outlet = outlet;
         this.queue = new FrameQueue(outlet);
@@ -59,16 +58,16 @@ final class Outbox {
         }
     }
 
-    void sendDone(long sequence, long epoch, long position, byte[] result, int offset, int length) {
+    void sendDone(long sequence, long epoch, long position, long counterpart, byte[] result, int offset, int length) {
         if (!closed) {
-            writer.framesFor(this).addDone(sequence, epoch, position, result, offset, length);
+            writer.framesFor(this)
+                    .addDone(sequence, epoch, position, sendsCounterparts ? counterpart : 0, result, offset, length);
         }
     }
 
-    /** From now on schemas go with their identities, and the next goes whole. */
-    void sendIdentities() {
-        schemaFeed = place.schemaFeed;
-        sentSchema = SchemaEdition.NONE;
+    /** From now on each answer's version goes with its place in the other log. */
+    void sendCounterparts() {
+        sendsCounterparts = true;
     }
 
     boolean lacks(Schema schema) {
@@ -77,7 +76,7 @@ final class Outbox {
 
     /** Whether it has this schema, or there is room for what it would have to be sent. */
     boolean canFollow(Schema schema) {
-        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || schemaFeed.has(sentSchema, schema);
+        return !lacks(schema) || place.budget.answers().freeBytes() > 0 || place.schemaFeed.has(sentSchema, schema);
     }
 
     /** Call this before any reply that may name one of the schema's tables. */
@@ -85,7 +84,7 @@ final class Outbox {
         if (lacks(schema) && !closed) {
             writer.framesFor(this);
             writer.spill();
-            schemaFeed.framesBetween(sentSchema, schema).forEach(queue::add);
+            place.schemaFeed.framesBetween(sentSchema, schema).forEach(queue::add);
             sentSchema = SchemaEdition.of(schema);
             charge(queue.feed());
         }

@@ -11,6 +11,7 @@ import io.twinlog.transactions.diskrows.RowsInTransit;
 import io.twinlog.transactions.execute.Operation;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.state.MemoryState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,7 +30,6 @@ final class ParkedCalls {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.READ_PATIENCE_MS);
 
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final String SPARE_NODE = "a node to spare, since it is heavy and another node ended under it";
 
     /** A review wakes disk commits with this much in results. More would run again only to find the room taken. */
     private static final long WOKEN_RESULT_BYTES = 8 << 20;
@@ -47,22 +47,18 @@ final class ParkedCalls {
     private final class Ticket {
         final Call call;
 
-        /** What the call waits for, as an error message would say it. */
-        final String waitsFor;
+        final Wait waitsFor;
+        final long sinceNanos = place.clock.nowNanos();
 
         AdmissionQueue.@Nullable Pass pass;
-
-        /** The size of the answer that it had no room for, if that is why it waits. */
-        int answerBytes;
-
-        /** For a disk commit, says whether that room has come. It throws a {@link Failure} if it will not. */
-        @Nullable
-        BooleanSupplier hasRoomForResult;
 
         /** When it began to wait for the disk, if it does. */
         long diskWaitBeganNanos = NOT_FOR_DISK;
 
-        Ticket(Call call, String waitsFor) {
+        /** What that wait takes of its client's {@link DiskCredit}, if it is of a write. */
+        long creditBytes;
+
+        Ticket(Call call, Wait waitsFor) {
             this.call = call;
             this.waitsFor = waitsFor;
         }
@@ -106,6 +102,35 @@ final class ParkedCalls {
         }
 
         @Override
+        protected void onPassedOn() {
+            worker.execute(this::wakeLine);
+        }
+
+        /**
+         * The one-shot calls further back will most likely get their turns too, each right after the one before. If each were woken
+         * only then, new calls would join the line as fast as it moved. One that is woken in vain is not woken early again.
+         */
+        private void wakeLine() {
+            Queue<Blocked> line = new ArrayDeque<>(List.of(this));
+            for (Blocked next = line.poll(); next != null; next = line.poll()) {
+                for (Ticket ticket : List.copyOf(next.lockers)) {
+                    LockingTransaction waiting = ticket.isVoid() ? null : ticket.call.transaction;
+                    boolean isEarly = !next.equals(this);
+                    if (waiting == null || (isEarly && (ticket.call.isPart() || waiting.wasWokenEarly))) {
+                        continue;
+                    }
+                    waiting.wasWokenEarly |= isEarly;
+                    Blocked behind = ticket.call.isPart() ? null : blocked.get(waiting.owner);
+                    wake(ticket);
+                    if (behind != null) {
+                        line.add(behind);
+                    }
+                }
+                next.dropVoidTickets();
+            }
+        }
+
+        @Override
         protected void onReleased(long pauseNanos) {
             worker.execute(() -> {
                 blocked.remove(holder, this);
@@ -138,7 +163,7 @@ final class ParkedCalls {
             ask();
             unaskedIn = memory;
         }
-        Ticket ticket = new Ticket(call, "the lock manager's word");
+        Ticket ticket = new Ticket(call, new Wait.Proof());
         if (park(ticket, true)) {
             unasked.add(ticket);
         }
@@ -158,14 +183,15 @@ final class ParkedCalls {
 
     private void onCurrent(Ticket ticket, MemoryState memory) {
         if (!ticket.isVoid()) {
-            ticket.call.currentIn = memory;
+            ticket.call.freshness = new Call.Freshness.Proved(memory);
             wake(ticket);
         }
     }
 
     void awaitRelease(Call call, LockOwner holder) {
-        Ticket ticket = new Ticket(call, "a lock");
+        Ticket ticket = new Ticket(call, new Wait.Lock());
         call.waitedForLock = true;
+        call.times.onLock(holder.origin());
         call.timesBlocked += call.transaction == null ? 1 : 0;
         if (call.transaction == null && call.hasMetLocksOften()) {
             call.takesLocks = true;
@@ -178,16 +204,13 @@ final class ParkedCalls {
     /** For a heavy call that the worker group {@link WorkerGroup#suspects suspects}. It is known never to have committed. */
     void awaitSpareNode(Call call) {
         call.dropOneShotLocks();
-        var _ = park(new Ticket(call, SPARE_NODE), false);
+        var _ = park(new Ticket(call, new Wait.SpareNode()), false);
     }
 
     /** For a disk commit whose result has no room until earlier commits have ended. */
     void awaitRoomForResult(Call call, int bytes, BooleanSupplier hasRoom) {
         call.dropOneShotLocks();
-        Ticket ticket = new Ticket(call, "the disk log");
-        ticket.answerBytes = bytes;
-        ticket.hasRoomForResult = hasRoom;
-        var _ = park(ticket, true);
+        var _ = park(new Ticket(call, new Wait.RoomForResult(bytes, hasRoom)), true);
     }
 
     void awaitRows(Call call, List<FetchRequest> missed) {
@@ -202,7 +225,7 @@ final class ParkedCalls {
                 : new FetchedRows().by(call.session.link().principal());
         call.fetched = fetched;
         call.wantedBytes = missed.stream().mapToLong(FetchRequest::bytes).sum();
-        Ticket ticket = new Ticket(call, "a disk read");
+        Ticket ticket = new Ticket(call, new Wait.DiskRead());
         if (park(ticket, true)) {
             countAsDiskWait(ticket);
             Operation operation = call.operation;
@@ -234,13 +257,13 @@ final class ParkedCalls {
 
     /** Each of these three returns true if it is the call's turn. Otherwise the call waits for that, or has been refused. */
     boolean mayRunLarge(Call call) {
-        if (call.runPass != null || (call.mayHaveRun && call.encoded.bytes() <= Call.SMALL_BYTES)) {
+        if (call.runPass != null || (call.mayHaveRun() && call.encoded.bytes() <= Call.SMALL_BYTES)) {
             return true;
         }
-        Ticket ticket = new Ticket(call, "its turn to run");
+        Ticket ticket = new Ticket(call, new Wait.TurnToRun());
         // A call that may have run would be refused with an unknown outcome, so it waits for as long as it can.
         call.runPass =
-                ticket.join(call.session.largeRuns, 1, false, call.mayHaveRun ? Long.MAX_VALUE : call.deadlineNanos);
+                ticket.join(call.session.largeRuns, 1, false, call.mayHaveRun() ? Long.MAX_VALUE : call.deadlineNanos);
         return awaitTurn(ticket, call.runPass);
     }
 
@@ -248,8 +271,7 @@ final class ParkedCalls {
         if (call.session.answers.hasShareFor(bytes)) {
             call.answerPass = Call.leave(call.answerPass);
         } else if (call.answerPass == null) {
-            Ticket ticket = new Ticket(call, "room for its answer");
-            ticket.answerBytes = bytes;
+            Ticket ticket = new Ticket(call, new Wait.RoomForAnswer(bytes));
             call.answerPass = ticket.join(call.session.largeAnswers, 1, false, call.deadlineNanos);
             return awaitTurn(ticket, call.answerPass);
         }
@@ -260,19 +282,27 @@ final class ParkedCalls {
         if (call.diskPass != null && call.diskPass.weight() >= weight / 2) {
             return true;
         }
-        Ticket ticket = new Ticket(call, "the disk log");
+        Ticket ticket = new Ticket(call, new Wait.DiskLog());
         call.leaveDiskLine();
         call.diskPass = ticket.join(call.session.diskCommits, weight, call.isContended(), call.deadlineNanos);
         boolean admitted = awaitTurn(ticket, call.diskPass);
         if (!ticket.isVoid()) {
             countAsDiskWait(ticket);
+        } else if (admitted) {
+            call.session.diskCredit.onTaken(call);
         }
         return admitted;
     }
 
     private void countAsDiskWait(Ticket ticket) {
         ticket.diskWaitBeganNanos = place.clock.nowNanos();
-        ticket.call.session.diskBacklog.onWaitBegun(ticket.diskWaitBeganNanos);
+        Call call = ticket.call;
+        boolean isOfAWrite = ticket.waitsFor instanceof Wait.DiskLog || (call.transaction != null && !call.isPart());
+        call.session.diskBacklog.onWaitBegun(isOfAWrite, ticket.diskWaitBeganNanos);
+        if (isOfAWrite) {
+            ticket.creditBytes = call.session.diskCredit.onWaitBegun(call);
+            call.session.diskCredit.onTaken(call);
+        }
     }
 
     private boolean awaitTurn(Ticket ticket, AdmissionQueue.Pass pass) {
@@ -285,7 +315,7 @@ final class ParkedCalls {
         parked.put(call, ticket);
         if (pass.isOut()) {
             wake(ticket);
-        } else if (!call.chargeForWaiting(true) && !call.mayHaveRun) {
+        } else if (!call.chargeForWaiting(true) && !call.mayHaveRun()) {
             // One that may have run is large, and stays in its frame, which is paid for.
             end(ticket, NO_ROOM);
         }
@@ -320,7 +350,8 @@ final class ParkedCalls {
     }
 
     private static Failure tooLate(Ticket ticket) {
-        return ErrorCode.OVERLOADED.failure("the request would wait for " + ticket.waitsFor + " past its deadline");
+        return ErrorCode.OVERLOADED.failure(
+                "the request would wait for " + ticket.waitsFor.describe() + " past its deadline");
     }
 
     /** The call is refused, or else runs again. It then keeps only the passes that have been admitted. */
@@ -329,8 +360,15 @@ final class ParkedCalls {
         if (!parked.remove(call, ticket)) {
             return;
         }
+        call.times.addWait(ticket.waitsFor.describe(), place.clock.nowNanos() - ticket.sinceNanos);
         if (ticket.diskWaitBeganNanos != NOT_FOR_DISK) {
-            call.session.diskBacklog.onWaitEnded(refusal == null, ticket.diskWaitBeganNanos, place.clock.nowNanos());
+            long now = place.clock.nowNanos();
+            call.session.diskBacklog.onWaitEnded(
+                    ticket.creditBytes > 0, refusal == null, ticket.diskWaitBeganNanos, now);
+            if (ticket.creditBytes > 0) {
+                call.session.diskCredit.onWaitEnded(
+                        ticket.creditBytes, refusal == null, now - ticket.diskWaitBeganNanos);
+            }
         }
         if (refusal != null) {
             call.session.intake.refuse(call, refusal);
@@ -373,22 +411,23 @@ final class ParkedCalls {
     private void review(Ticket ticket, long nowNanos) {
         Call call = ticket.call;
         if (nowNanos >= call.deadlineNanos || call.isOrphan()) {
-            String why = "the request's time ran out while it waited for " + ticket.waitsFor;
+            String why = "the request's time ran out while it waited for " + ticket.waitsFor.describe();
             // A read that is told of a time-out goes to the lock manager, where it can wait for longer.
-            boolean triesOtherNodes = call.binding == null && !ticket.waitsFor.equals(SPARE_NODE);
+            boolean triesOtherNodes = call.binding == null && !(ticket.waitsFor instanceof Wait.SpareNode);
             end(ticket, triesOtherNodes ? LATE_READ : ErrorCode.TIMED_OUT.failure(why));
-        } else if (ticket.hasRoomForResult != null) {
-            reviewRoomForResult(ticket, ticket.hasRoomForResult, nowNanos);
-        } else if (ticket.answerBytes > 0 && call.session.answers.hasShareFor(ticket.answerBytes)) {
-            wake(ticket);
-        } else if (ticket.waitsFor.equals(SPARE_NODE) && !place.suspects(call)) {
-            wake(ticket);
+            return;
+        }
+        switch (ticket.waitsFor) {
+            case Wait.RoomForResult room -> reviewRoomForResult(ticket, room, nowNanos);
+            case Wait.RoomForAnswer(int bytes) when call.session.answers.hasShareFor(bytes) -> wake(ticket);
+            case Wait.SpareNode _ when !place.suspects(call) -> wake(ticket);
+            default -> {}
         }
     }
 
-    private void reviewRoomForResult(Ticket ticket, BooleanSupplier hasRoom, long nowNanos) {
+    private void reviewRoomForResult(Ticket ticket, Wait.RoomForResult room, long nowNanos) {
         try {
-            if (wokenResultBytes >= WOKEN_RESULT_BYTES || !hasRoom.getAsBoolean()) {
+            if (wokenResultBytes >= WOKEN_RESULT_BYTES || !room.hasCome().getAsBoolean()) {
                 return;
             }
         } catch (Failure refusal) {
@@ -399,7 +438,7 @@ final class ParkedCalls {
         if (call.deadlineNanos - nowNanos < TimeUnit.MILLISECONDS.toNanos(call.encoded.timeoutMs()) / LAST_PART) {
             end(ticket, tooLate(ticket));
         } else {
-            wokenResultBytes += ticket.answerBytes;
+            wokenResultBytes += room.bytes();
             wake(ticket);
         }
     }

@@ -1,6 +1,5 @@
 package io.twinlog.node.sessions;
 
-import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
@@ -22,16 +21,13 @@ final class SchemaFeed {
     private record Step(SchemaEdition from, SchemaEdition to, SharedFrame frame) {}
 
     private final MemoryPool pool;
-    private final boolean withIdentities;
     private final Deque<Step> edits = new ArrayDeque<>();
     private long editBytes;
     private Schema latest = Schema.EMPTY;
     private @Nullable Step whole;
 
-    /** @param withIdentities false for the sessions of protocol version 4 */
-    SchemaFeed(MemoryPool pool, boolean withIdentities) {
+    SchemaFeed(MemoryPool pool) {
         this.pool = pool;
-        this.withIdentities = withIdentities;
     }
 
     /** Does nothing unless the schema is newer than any before. */
@@ -41,8 +37,7 @@ final class SchemaFeed {
         }
         Schema shown = committed.withoutRowData();
         SchemaEdit edit = SchemaEdit.between(latest, shown);
-        SharedFrame frame =
-                new SharedFrame(new Reply.SchemaEdited(withIdentities ? edit : edit.with(Identities.NONE)), pool);
+        SharedFrame frame = new SharedFrame(new Reply.SchemaEdited(edit), pool);
         edits.add(new Step(SchemaEdition.of(latest), SchemaEdition.of(shown), frame));
         editBytes += frame.bytes.length;
         latest = shown;
@@ -66,8 +61,7 @@ final class SchemaFeed {
         Step all = whole;
         if (all == null || !isWhole(wanted)) {
             Schema shown = wanted.withoutRowData();
-            SharedFrame frame = new SharedFrame(
-                    new Reply.SchemaChanged(withIdentities ? shown : shown.with(Identities.NONE)), pool);
+            SharedFrame frame = new SharedFrame(new Reply.SchemaChanged(shown), pool);
             all = new Step(SchemaEdition.NONE, SchemaEdition.of(wanted), frame);
             whole = all;
         }

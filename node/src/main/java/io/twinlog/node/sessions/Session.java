@@ -5,6 +5,7 @@ import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
@@ -17,6 +18,8 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.admission.MemoryPool;
+import io.twinlog.transactions.locks.Origin;
+import io.twinlog.transactions.state.AuditWords;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -52,9 +55,12 @@ public final class Session {
     final AdmissionQueue.Caller largeAnswers;
     final AdmissionQueue.Caller diskCommits;
     final DiskBacklog diskBacklog;
+    final DiskCredit diskCredit = new DiskCredit(this);
     final Inbox inbox;
     final Outbox outbox;
     final Intake intake;
+    final Traffic traffic;
+    final ExpiredCalls expired = new ExpiredCalls(this);
     private final WorkerGroup place;
     private final Outlet outlet;
     private final Authenticator authenticator;
@@ -86,6 +92,7 @@ public final class Session {
         largeAnswers = place.budget.largeAnswer().newCaller();
         diskCommits = place.budget.diskLog().newCaller();
         intake = new Intake(this);
+        traffic = new Traffic(place.clock.nowNanos());
     }
 
     /** Makes a session for the store's own calls, which need no hello. */
@@ -97,6 +104,8 @@ public final class Session {
     }
 
     private void identify(Access access) {
+        traffic.origin =
+                new Origin(access.principal(), outlet.address(), isOwn() ? 0 : place.activity.numberConnection());
         intake.identify(access);
         List.of(largeRuns, largeAnswers, diskCommits).forEach(caller -> caller.belongTo(access.principal()));
     }
@@ -173,6 +182,7 @@ public final class Session {
         ByteSource in = frame.messages();
         int start = in.position();
         boolean pinged = false;
+        expired.onFrameBegun(frame);
         while (in.hasRemaining() && !closed) {
             RequestDecoder.checkStart(in.position() - start);
             if (EncodedCall.comesNext(in)) {
@@ -188,11 +198,13 @@ public final class Session {
             tellTime();
             tellClientCount();
         }
+        worker.shedBy(frame.expiresNanos);
         intake.onFrame();
     }
 
     /** Returns true for a ping. */
     private boolean screen(Request request, LoopLink loop) {
+        expired.onArrived(request);
         switch (request) {
             case Request.Confirm confirm -> {
                 intake.noteConfirmed(confirm);
@@ -219,6 +231,10 @@ public final class Session {
             identify(link.access());
             link.hand(hello);
         } catch (Failure failure) {
+            if (failure.code() == ErrorCode.UNAUTHENTICATED && !hello.token().isEmpty()) {
+                place.activity.audit.addRefusal(
+                        "", outlet.address(), new AuditWords("connect", ""), String.valueOf(failure.getMessage()));
+            }
             outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
             close(true);
         }
@@ -238,7 +254,7 @@ public final class Session {
     /** The more clients a node has, the less often each may ask it anything while all of them wait. */
     private void tellClientCount() {
         int count = Reply.ClientCount.round(place.sessions.get());
-        if (count != clientCountTold && version >= Wire.RELEASE_0_6_VERSION) {
+        if (count != clientCountTold) {
             clientCountTold = count;
             outbox.send(new Reply.ClientCount(count));
         }
@@ -253,20 +269,26 @@ public final class Session {
                 || reply instanceof Reply.Attached) {
             outbox.sendIfNewer(schema);
         }
+        if (reply instanceof Reply.Attached && version >= Wire.RELEASE_0_8_VERSION) {
+            diskCredit.begin();
+        }
         if (reply instanceof Reply.AnswerTables(long sequence, Schema tables)) {
             // A failover could otherwise queue a definition for every call in flight. A client that lacks them asks.
-            if (version >= Wire.RELEASE_0_6_VERSION && !outbox.isCongested()) {
+            if (!outbox.isCongested()) {
                 outbox.send(new Reply.AnswerTables(sequence, tables.withoutRowData()));
             }
+        } else if (reply
+                instanceof Reply.Done(long sequence, long epoch, long position, long counterpart, byte[] result)) {
+            outbox.sendDone(sequence, epoch, position, counterpart, result, 0, result.length);
         } else {
             outbox.send(reply);
         }
         boolean first = version == 0;
         if (reply instanceof Reply.Welcome welcome) {
-            if (version < Wire.RELEASE_0_6_VERSION && welcome.version() >= Wire.RELEASE_0_6_VERSION) {
-                outbox.sendIdentities();
-            }
             version = welcome.version();
+            if (version >= Wire.RELEASE_0_8_VERSION) {
+                outbox.sendCounterparts();
+            }
         }
         if (first && version != 0) {
             tellTime();
@@ -324,12 +346,12 @@ public final class Session {
                 || ((holdsRequests || holdsAnswers) && outbox.unreadNanos(nowNanos) > HURRIED_READ_NANOS);
     }
 
-    LoopLink link() {
-        return Objects.requireNonNull(link);
+    long heldBytes() {
+        return requests.heldBytes() + waiting.heldBytes() + answers.heldBytes();
     }
 
-    boolean takesCredit() {
-        return version >= Wire.RELEASE_0_6_VERSION;
+    LoopLink link() {
+        return Objects.requireNonNull(link);
     }
 
     boolean isClosed() {

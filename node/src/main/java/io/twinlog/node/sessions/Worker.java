@@ -1,5 +1,6 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.node.activity.ConnectionView;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.Outlet;
 import io.twinlog.protocol.Schema;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +35,9 @@ public final class Worker {
 
     private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** Refusing calls out of turn takes about a tenth of the thread at most. */
+    private static final long REST_PER_BYTE_SHED_NANOS = 10;
+
     final int number;
     final WorkerGroup place;
     final LoopRequests loopRequests;
@@ -43,6 +48,7 @@ public final class Worker {
     final ParkedCalls parked;
     final CallRunner runner;
     final HeapMeter heap;
+    final Tracer tracer;
 
     /** This object is used to step over calls as they arrive. */
     final EncodedCall screened = new EncodedCall();
@@ -60,6 +66,8 @@ public final class Worker {
     private Schema announcedSchema = Schema.EMPTY;
     private long attendAtNanos = Long.MAX_VALUE;
     private long restUntilNanos;
+    private long shedAtNanos = Long.MAX_VALUE;
+    private long shedRestUntilNanos;
     private long batchBeganNanos;
     private long workBeforeBatch;
     private volatile int parkedCount;
@@ -69,6 +77,7 @@ public final class Worker {
         this.place = place;
         this.loopRequests = loopRequests;
         this.heap = new HeapMeter(place.heap, place.programs::dropPlans);
+        this.tracer = new Tracer(number, place);
         this.parked = new ParkedCalls(this);
         this.runner = new CallRunner(this);
     }
@@ -83,6 +92,24 @@ public final class Worker {
         sessions.add(session);
         place.sessions.incrementAndGet();
         return session;
+    }
+
+    /** Call this on the worker's thread. */
+    public List<ConnectionView> connections() {
+        long now = place.clock.nowNanos();
+        return sessions.stream()
+                .filter(session -> session.traffic.origin.connection() != 0)
+                .map(session -> session.traffic.view(session.heldBytes(), now))
+                .toList();
+    }
+
+    /** Call this on the worker's thread. Returns whether it had the connection. */
+    public boolean close(long connection) {
+        Optional<Session> found = sessions.stream()
+                .filter(session -> connection != 0 && session.traffic.origin.connection() == connection)
+                .findFirst();
+        found.ifPresent(session -> session.close(false));
+        return found.isPresent();
     }
 
     /** From any thread. The task runs on this worker's. */
@@ -144,6 +171,9 @@ public final class Worker {
         if (now >= attendAtNanos) {
             attend(now);
         }
+        if (now >= shedAtNanos && now >= shedRestUntilNanos) {
+            shed(now);
+        }
         parked.poll(now);
         if (runner.isIdle()) {
             endTurns(now);
@@ -189,17 +219,20 @@ public final class Worker {
         batchBeganNanos = nowNanos;
         workBeforeBatch = queue.workDone();
         long bytes = 0;
-        while (!queue.isEmpty() && !runner.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
+        while (!queue.isEmpty() && !runner.calls.isFull() && bytes < BATCH_BYTES && inTurn.size() < MOST_TURNS) {
             Intake intake = Objects.requireNonNull(queue.next());
             inTurn.add(intake);
-            for (boolean first = true; !runner.isFull() && bytes < BATCH_BYTES; first = false) {
+            for (boolean first = true; !runner.calls.isFull() && bytes < BATCH_BYTES; first = false) {
                 Call call = intake.next(first, nowNanos);
                 if (call == null) {
                     break;
                 }
-                runner.add(call);
+                runner.calls.add(call);
                 // The store's own operations are long, and every later position of the log waits for this batch.
                 bytes += call.large || call.operation != null ? BATCH_BYTES : call.encoded.bytes();
+                if (call.prepared != null && call.encoded.isRun()) {
+                    bytes += intake.takePlain(runner.calls, BATCH_BYTES - bytes, nowNanos);
+                }
             }
         }
     }
@@ -210,10 +243,25 @@ public final class Worker {
 
     /** The call has ended, as far as this worker is concerned. */
     void recycle(Call call) {
+        tracer.onRecycled(call);
         call.release();
         if (spareCalls.size() < MOST_SPARE_CALLS) {
             spareCalls.push(call);
         }
+    }
+
+    /** A call in an inbox expires then. That needs no wake-up, since the worker makes passes for as long as any call waits there. */
+    void shedBy(long nanos) {
+        shedAtNanos = Math.min(shedAtNanos, nanos);
+    }
+
+    private void shed(long nowNanos) {
+        shedAtNanos = Long.MAX_VALUE;
+        long bytes = 0;
+        for (Session session : List.copyOf(sessions)) {
+            bytes += Long.BYTES + session.expired.refuse(nowNanos);
+        }
+        shedRestUntilNanos = nowNanos + SOON_NANOS + bytes * REST_PER_BYTE_SHED_NANOS;
     }
 
     void attendTo(Session session) {

@@ -1,5 +1,6 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.node.activity.Activity;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
 import io.twinlog.ports.Threads;
@@ -37,13 +38,12 @@ public final class WorkerGroup {
     final BulkLimiter bulkLimiter;
     final LoopTime loopTime = new LoopTime();
     public final Counters counters;
+    public final Activity activity;
     final SchemaFeed schemaFeed;
-    final SchemaFeed plainSchemaFeed;
     final AtomicInteger sessions = new AtomicInteger();
 
     private volatile TableView view = new TableView.Unfit();
     private volatile boolean following;
-    private volatile int featureLevel;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -67,8 +67,8 @@ public final class WorkerGroup {
         this.programs = new Programs(budget.programs());
         this.diskRows = diskRows;
         this.counters = counters;
-        this.schemaFeed = new SchemaFeed(budget.answers(), true);
-        this.plainSchemaFeed = new SchemaFeed(budget.answers(), false);
+        this.activity = new Activity(clock);
+        this.schemaFeed = new SchemaFeed(budget.answers());
     }
 
     /** The open sessions of all workers. */
@@ -113,16 +113,6 @@ public final class WorkerGroup {
         return firstSent != null && firstSent.diskPosition() < suspectBefore;
     }
 
-    public int featureLevel() {
-        return featureLevel;
-    }
-
-    public void noteFeatureLevel(int level) {
-        if (featureLevel != level) {
-            featureLevel = level;
-        }
-    }
-
     /** The answer to a ping. */
     public Reply.Pong pong() {
         return pong;
@@ -149,7 +139,6 @@ public final class WorkerGroup {
 
     public void setSchema(Schema committed) {
         schemaFeed.advanceTo(committed);
-        plainSchemaFeed.advanceTo(committed);
         schema = committed;
     }
 

@@ -5,6 +5,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
+import io.twinlog.transactions.state.Outcomes;
 import io.twinlog.transactions.state.PastTables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,10 +37,15 @@ final class CatchUp {
 
     private final ChangeHistory history;
     private final Supplier<PastTables> past;
+    private final Supplier<Outcomes> outcomes;
     private final WatchCursor.Output output;
     private final Consumer<WatchStream> onCurrent;
     private final NavigableMap<Long, Set<WatchStream>> waiting = new TreeMap<>();
     private final Map<ClientConnection, Set<WatchStream>> congested = new LinkedHashMap<>();
+
+    /** By the disk index whose settlement they wait for. */
+    private final NavigableMap<Long, Set<WatchStream>> held = new TreeMap<>();
+
     private final List<Scan> scans;
 
     private int turn;
@@ -50,10 +56,12 @@ final class CatchUp {
     CatchUp(
             ChangeHistory history,
             Supplier<PastTables> past,
+            Supplier<Outcomes> outcomes,
             WatchCursor.Output output,
             Consumer<WatchStream> onCurrent) {
         this.history = history;
         this.past = past;
+        this.outcomes = outcomes;
         this.output = output;
         this.onCurrent = onCurrent;
         scans = List.of(
@@ -70,10 +78,20 @@ final class CatchUp {
         }
     }
 
+    void holdUntilSettled(WatchStream watch, long diskIndex) {
+        watch.awaitedIndex = diskIndex;
+        put(held, diskIndex, watch);
+    }
+
+    private boolean hasSettledWatches() {
+        return !held.isEmpty() && held.firstKey() <= outcomes.get().settledThrough();
+    }
+
     /** For a watch that has no cursor. */
     void remove(WatchStream watch) {
         remove(congested, watch.connection, watch);
         remove(waiting, watch.position, watch);
+        remove(held, watch.awaitedIndex, watch);
     }
 
     private static <K> void remove(Map<K, Set<WatchStream>> sets, K key, WatchStream watch) {
@@ -91,6 +109,9 @@ final class CatchUp {
     }
 
     void poll(long nowNanos) {
+        while (hasSettledWatches()) {
+            Objects.requireNonNull(held.pollFirstEntry()).getValue().forEach(this::add);
+        }
         if (nowNanos >= retryNanos) {
             retryNanos = nowNanos + CONGESTED_RETRY_NANOS;
             for (ClientConnection connection : List.copyOf(congested.keySet())) {
@@ -111,7 +132,7 @@ final class CatchUp {
 
     /** The nanoseconds until {@link #poll} has more to do. */
     long waitNanos(long nowNanos) {
-        if (hasWork()) {
+        if (hasWork() || hasSettledWatches()) {
             return 0;
         }
         return congested.isEmpty() ? Long.MAX_VALUE : Math.max(retryNanos, nowNanos) - nowNanos;
@@ -122,7 +143,7 @@ final class CatchUp {
     }
 
     private final class Scan {
-        private final WatchCursor cursor = new WatchCursor(output, 1);
+        private final WatchCursor cursor = new WatchCursor(output, outcomes, 1);
         /** From where it last stopped, gives the position of a waiting watch. */
         private final LongUnaryOperator nextStart;
 

@@ -38,11 +38,13 @@ import java.util.function.Predicate;
 
 /** Consecutive commits of one epoch that were read from the {@link ChangeLog}, with their writes to some tables. */
 final class ChangeLogSlice {
-    private static final int MOST_COMMITS = 2048;
+    private static final int LEAST_COMMITS = 2048;
+    private static final int BYTES_PER_COMMIT = 256;
 
     private record Write(LoggedCommit commit, int tableId) {}
 
     private final List<LoggedCommit> commits = new ArrayList<>();
+    private final List<String> credentials = new ArrayList<>();
     /** Those that give one of its tables, which was a draft, its name. */
     private final List<LoggedCommit> namings = new ArrayList<>();
 
@@ -74,7 +76,7 @@ final class ChangeLogSlice {
         Segment segment = slice.keepToSegment(log, after);
         byte[] from = Keys.successor(segment.key(ChangeLog.COMMITS, after));
         byte[] to = Keys.successor(segment.key(ChangeLog.COMMITS, slice.through));
-        store.scan(from, to, MOST_COMMITS, maxBytes, page -> {
+        store.scan(from, to, Math.max(LEAST_COMMITS, maxBytes / BYTES_PER_COMMIT), maxBytes, page -> {
             slice.choose(page, tables, maxBytes);
             List<byte[]> keys = slice.writes.stream()
                     .map(write -> segment.key(write.tableId, write.commit.version()))
@@ -101,11 +103,13 @@ final class ChangeLogSlice {
 
     private void choose(Store.Page page, IntPredicate tables, int maxBytes) {
         for (StoredRow row : page.rows()) {
-            LoggedCommit commit = LoggedCommit.read(new ByteSource(row.value()));
+            ByteSource stored = new ByteSource(row.value());
+            LoggedCommit commit = LoggedCommit.read(stored);
             if (bytes >= maxBytes || (!commits.isEmpty() && commit.version().epoch() != epoch())) {
                 break;
             }
             commits.add(commit);
+            credentials.add(ChangeLog.credentialAfter(stored));
             SchemaChange change = commit.schemaChange();
             if (change != null && tables.test(change.finishedDraft())) {
                 namings.add(commit);
@@ -144,16 +148,21 @@ final class ChangeLogSlice {
                 || hasUnawaitedDroppedValues(log, schema, log.backups().of(credential))) {
             return new RedoPage(true, through, log.head(), 0, List.of());
         }
+        return new RedoPage(false, through, log.head(), expiryMillis, records());
+    }
+
+    /** For a slice of all tables. A table that was dropped may have no rows left. */
+    List<RedoRecord> records() {
         Iterator<Optional<byte[]>> stored = rows.iterator();
         List<RedoRecord> records = new ArrayList<>();
         for (LoggedCommit commit : commits) {
             List<byte[]> newRows = new ArrayList<>();
             commit.parts()
-                    .forEach(
-                            _ -> newRows.add(TableWrites.newRowsOf(stored.next().orElseThrow())));
-            records.add(new RedoRecord(commit, newRows));
+                    .forEach(_ -> newRows.add(
+                            stored.next().map(TableWrites::newRowsOf).orElse(new byte[0])));
+            records.add(new RedoRecord(commit, newRows, credentials.get(records.size())));
         }
-        return new RedoPage(false, through, log.head(), expiryMillis, records);
+        return records;
     }
 
     /** @param schema has all of the slice's tables, and is no older than the disk's */

@@ -7,7 +7,9 @@ import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryPosition;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
@@ -50,7 +52,6 @@ public final class ChangeReads {
     /** A store that has failed never calls back. */
     private static final long LONGEST_READ_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final int WATCH_PAGE_BYTES = 128 << 10;
     private static final int BACKUP_PAGE_BYTES = 1 << 20;
     private static final int MOST_WAITING = 1024;
     /** One pass answers with this much. Bytes that are only searched count a sixteenth. */
@@ -87,7 +88,6 @@ public final class ChangeReads {
     private final Clock clock;
     private final Store store;
     private final DiskState disk;
-    private final DropSearch drops;
     private final Supplier<MemoryState> memory;
     private final BooleanSupplier isWhole;
     private final SequencedSet<Call> waiting = new LinkedHashSet<>();
@@ -106,13 +106,13 @@ public final class ChangeReads {
         this.clock = clock;
         this.store = store;
         this.disk = disk;
-        this.drops = new DropSearch(store, disk);
         this.memory = memory;
         this.isWhole = isWhole;
     }
 
     public void add(ClientConnection connection, long sequence, Command.ReadChanges command, Runnable onAnswered) {
-        Call call = new Call(connection, sequence, fromTheLogsStart(command), onAnswered, clock.nowNanos());
+        Call call = new Call(
+                connection, sequence, fromTheLogsStart(pastAPlannedSwitch(command)), onAnswered, clock.nowNanos());
         boolean hasPlace = places.hasRoom(connection.principal(), 1);
         places.add(connection.principal(), 1);
         waiting.add(call);
@@ -125,6 +125,30 @@ public final class ChangeReads {
                 throw ErrorCode.OVERLOADED.failure("too many calls wait for this node's change log");
             }
         });
+    }
+
+    private Optional<Takeover> takeoverOf(Command.ReadChanges command) {
+        Schema schema = schema();
+        List<Table> tables = command.tables().stream()
+                .flatMap(name -> schema.find(name).stream())
+                .toList();
+        return command.isForBackup() || Generations.of(command.after().epoch()) == Generations.of(disk.epoch())
+                ? Optional.empty()
+                : Takeover.of(command.after(), tables, disk.site(memory.get().clusterId()), disk.changeLog())
+                        .filter(takeover -> takeover.start().compareTo(command.until()) <= 0);
+    }
+
+    private Command.ReadChanges pastAPlannedSwitch(Command.ReadChanges command) {
+        return takeoverOf(command)
+                .filter(takeover -> !takeover.mayHaveLost())
+                .map(takeover -> new Command.ReadChanges(
+                        command.tables(),
+                        command.prefix(),
+                        takeover.start(),
+                        command.until(),
+                        HistoryPosition.UNKNOWN,
+                        command.creditBytes()))
+                .orElse(command);
     }
 
     /** A watch from before a log that has every commit loses nothing by starting there. */
@@ -148,11 +172,15 @@ public final class ChangeReads {
                         command.prefix(),
                         log.segments().getFirst().after(),
                         command.until(),
-                        command.seen());
+                        command.seen(),
+                        command.creditBytes());
     }
 
     private void checkFit() {
-        if (!isWhole.getAsBoolean() || !disk.changeLog().hasBegun()) {
+        // A disk that has yet to hear of a promotion would take the old site's versions for its own.
+        if (!isWhole.getAsBoolean()
+                || !disk.changeLog().hasBegun()
+                || Generations.of(disk.epoch()) < Generations.of(memory.get().epoch())) {
             throw ErrorCode.UNAVAILABLE.failure("this node has no change log, or is not caught up");
         }
     }
@@ -211,14 +239,16 @@ public final class ChangeReads {
     }
 
     private void read(Call first, long nowNanos) {
-        if (searchesForDrop(first, nowNanos) || answerIfGap(first)) {
+        if (answerIfGap(first)) {
             return;
         }
         Command.ReadChanges command = first.command;
         Schema wanted = Schema.ofOnly(tablesOf(command));
         Read read = new Read(
                 waiting.stream()
-                        .filter(call -> call.command.tables().equals(command.tables()) && isReady(call))
+                        .filter(call -> call.command.tables().equals(command.tables())
+                                && pageBytesOf(call.command) == pageBytesOf(command)
+                                && isReady(call))
                         .toList(),
                 nowNanos);
         reading = read;
@@ -232,7 +262,7 @@ public final class ChangeReads {
                         .max(Comparator.naturalOrder())
                         .orElseThrow(),
                 tableId -> command.isForBackup() || wanted.withId(tableId) != null,
-                command.isForBackup() ? BACKUP_PAGE_BYTES : WATCH_PAGE_BYTES,
+                pageBytesOf(command),
                 slice -> {
                     onEnded(read);
                     if (log.equals(disk.changeLog())) {
@@ -241,25 +271,15 @@ public final class ChangeReads {
                 });
     }
 
+    private static int pageBytesOf(Command.ReadChanges command) {
+        int usual = command.isForBackup() ? BACKUP_PAGE_BYTES : Command.ReadChanges.USUAL_BYTES;
+        return Math.clamp(command.creditBytes(), usual, Command.ReadChanges.MOST_CREDIT_BYTES);
+    }
+
     private void onEnded(Read read) {
         readEndedNanos = clock.nowNanos();
         reading = read.equals(reading) ? null : reading;
         nextTryNanos = 0;
-    }
-
-    /** Returns whether the call has to wait for that. */
-    private boolean searchesForDrop(Call call, long nowNanos) {
-        checkFit();
-        for (String name : call.command.tables()) {
-            Table table = schema().table(name);
-            if (drops.isNeeded(table, schema(), call.command.after())) {
-                Read read = new Read(List.of(), nowNanos);
-                drops.goOn(table, schema(), () -> onEnded(read));
-                reading = read;
-                return true;
-            }
-        }
-        return false;
     }
 
     private void share(ChangeLogSlice slice, Version start, List<Call> calls) {
@@ -313,19 +333,20 @@ public final class ChangeReads {
         ChangeLog log = disk.changeLog();
         List<Table> tables = tablesOf(command);
         if (log.reaches(command.after())
+                && tables.stream().noneMatch(table -> schema().identities().isDropInDoubt(table.id(), command.after()))
                 && (command.isForBackup() || !mayHaveSeenWrongRows(command.after(), command.seen()))) {
             tables.forEach(table -> memory.get().tables().quarantine().check(TableRef.of(table)));
             memory.get().tables().quarantine().check(TableRef.CHANGE_LOG);
             return false;
         }
+        Version end = takeoverOf(command).map(Takeover::start).orElse(call.until);
         succeed(
                 call,
                 command.isForBackup()
                         ? new RedoPage(true, command.until(), log.head(), 0, List.of()).encode()
                         : ChangePageCodec.encode(ChangePage.gapThrough(
-                                call.until,
-                                ChangeLogSlice.seenOf(
-                                        call.until, disk, memory.get().published()))));
+                                end,
+                                ChangeLogSlice.seenOf(end, disk, memory.get().published()))));
         return true;
     }
 
@@ -346,11 +367,14 @@ public final class ChangeReads {
         List<Table> tables = new ArrayList<>();
         for (String name : command.tables()) {
             Table table = schema().table(name);
-            Version nameFreedAt = drops.nameFreedAt(table, schema());
-            if (command.after().epoch() > 0 && nameFreedAt.compareTo(command.after()) > 0) {
+            Identities known = schema().identities();
+            if (command.after().epoch() > 0
+                    && known.of(table.id()).nameFreedAt().compareTo(command.after()) > 0
+                    && !known.isDropInDoubt(table.id(), command.after())) {
                 throw ErrorCode.NO_SUCH_TABLE.failure("the table " + name + " was dropped");
             } else if (!TableRef.of(table).onDisk()) {
-                throw ErrorCode.BAD_REQUEST.failure(name + " is a memory table, which needs a watch of its own");
+                throw ErrorCode.BAD_REQUEST.failure(
+                        name + " is a memory table, which cannot share a watch with a disk table");
             } else if (!tables.isEmpty() && !command.prefix().isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure("a watch of several tables takes no prefix");
             }

@@ -7,7 +7,6 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.ReplyCodec;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.PastTables;
@@ -31,7 +30,7 @@ final class Delivery {
      * What the watches that share a reply have in common.
      *
      * @param skipped how many of the changes came before their start
-     * @param only the watch, if the reply is not of the kind that several can share
+     * @param only the watch, if the batch is for no other
      */
     private record Address(
             ClientConnection connection,
@@ -78,10 +77,7 @@ final class Delivery {
             }
             List<Reply.Change> fresh = changes.subList(to.skipped, changes.size());
             if (to.only != null) {
-                List<Reply.Change> readable = to.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION
-                        ? fresh
-                        : fresh.stream().map(Reply.Change::withoutTime).toList();
-                to.connection.send(new Reply.Changes(to.only.sequence, watched.id(), readable, through));
+                to.connection.send(new Reply.Changes(to.only.sequence, watched.id(), fresh, through));
             } else {
                 byte[] encoded = encodings.computeIfAbsent(to.skipped, _ -> ReplyCodec.encodeChanges(fresh));
                 to.connection.send(new Reply.SharedChanges(sequences, watched.id(), encoded, through));
@@ -95,8 +91,7 @@ final class Delivery {
         for (WatchStream watch : watches) {
             int skipped = countThrough(changes, watch.position);
             if (skipped < changes.size()) {
-                boolean shares = watches.size() > 1 && watch.connection.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
-                Address address = new Address(watch.connection, skipped, shares ? null : watch);
+                Address address = new Address(watch.connection, skipped, watches.size() > 1 ? null : watch);
                 addresses.computeIfAbsent(address, _ -> new ArrayList<>()).add(watch);
             }
         }

@@ -2,13 +2,20 @@ package io.twinlog.node.watches;
 
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
+import io.twinlog.transactions.state.Outcomes;
+import io.twinlog.transactions.state.Writes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +33,9 @@ final class WatchCursor {
         void end(WatchStream watch, Reply.WatchEnd why);
 
         void endAsDropped(WatchStream watch, long position);
+
+        /** The watch has left its cursor, and may go on once the commit with this disk index is settled. */
+        void holdUntilSettled(WatchStream watch, long diskIndex);
     }
 
     private static final class Batch {
@@ -35,13 +45,16 @@ final class WatchCursor {
     }
 
     private final Output output;
+    private final Supplier<Outcomes> outcomes;
     private final int fewestToHoldFor;
+    private final Map<Integer, Set<WatchStream>> byDiskTable = new HashMap<>();
     private final WatchIndex audience = new WatchIndex();
     private final Map<WatchGroup, List<Batch>> held = new LinkedHashMap<>();
     private long heldBytes;
 
     /** @param fewestToHoldFor a smaller group of watches is sent its changes at once */
-    WatchCursor(Output output, int fewestToHoldFor) {
+    WatchCursor(Output output, Supplier<Outcomes> outcomes, int fewestToHoldFor) {
+        this.outcomes = outcomes;
         this.output = output;
         this.fewestToHoldFor = fewestToHoldFor;
     }
@@ -62,15 +75,24 @@ final class WatchCursor {
     /** The watch must need nothing from before the next entry. */
     void add(WatchStream watch) {
         audience.add(watch);
+        if (watch.table.definition().storage() == Storage.DISK) {
+            byDiskTable
+                    .computeIfAbsent(watch.table.id(), _ -> new LinkedHashSet<>())
+                    .add(watch);
+        }
         watch.cursor = this;
     }
 
     void remove(WatchStream watch) {
         audience.remove(watch);
+        byDiskTable.computeIfPresent(watch.table.id(), (_, all) -> all.remove(watch) && all.isEmpty() ? null : all);
         watch.cursor = null;
     }
 
     void read(ByteBuffer entry, Supplier<OldRows> oldRows, long lastPosition) {
+        if (!byDiskTable.isEmpty() && outcomes.get().hasUnsettledChain()) {
+            holdWatchesOfChains(new MemoryEntry(entry), lastPosition);
+        }
         WatchIndex.News news = audience.read(entry, oldRows);
         news.invalidated().forEach(this::endInvalidated);
         // A batch has one set of column names, so it does not span a change of the schema.
@@ -84,6 +106,36 @@ final class WatchCursor {
             flush();
         }
         news.alterations().forEach(this::endDropped);
+    }
+
+    /**
+     * A reset would give the unsettled commits of a chain other versions, which would not compare with those that a watcher had
+     * got for their neighbours. So the watches of their disk tables stay before the entry. See journal/busy-disk-rows.md.
+     */
+    private void holdWatchesOfChains(MemoryEntry record, long lastPosition) {
+        long before = record.position();
+        Map<Integer, Long> awaitedByTable = new TreeMap<>();
+        while (record.next()) {
+            if (record.isChained() && record.diskIndex() > outcomes.get().settledThrough()) {
+                for (Writes write = record.writes(); write.next(); ) {
+                    if (byDiskTable.containsKey(write.tableId())) {
+                        awaitedByTable.put(write.tableId(), record.diskIndex());
+                    }
+                }
+            }
+        }
+        if (!awaitedByTable.isEmpty()) {
+            flush();
+        }
+        awaitedByTable.forEach((tableId, diskIndex) -> {
+            for (WatchStream watch : List.copyOf(byDiskTable.getOrDefault(tableId, Set.of()))) {
+                if (watch.position < lastPosition) {
+                    remove(watch);
+                    watch.position = Math.max(watch.position, before);
+                    output.holdUntilSettled(watch, diskIndex);
+                }
+            }
+        });
     }
 
     private void gather(WatchGroup group, List<Reply.Change> changes, long through) {

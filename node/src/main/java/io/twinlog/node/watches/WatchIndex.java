@@ -15,10 +15,13 @@ import io.twinlog.transactions.state.Writes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
@@ -48,6 +51,9 @@ final class WatchIndex {
 
         final Int2IntCounterMap groupsOfLength = new Int2IntCounterMap(0);
 
+        /** Those whose prefixes end within a column. */
+        final NavigableMap<Prefix, WatchGroup> ofStarts = new TreeMap<>();
+
         /** The watches of replaced rows, by column and value. */
         final Int2ObjectHashMap<Map<Prefix, WatchGroup>> ofReplaced = new Int2ObjectHashMap<>();
 
@@ -58,10 +64,17 @@ final class WatchIndex {
         }
     }
 
+    /** Where a value lies in its entry. A delete has the length {@link Writes#NONE}. */
+    private record Span(int offset, int length) {}
+
     /** Part of an array, compared by its bytes. */
     private record Prefix(byte[] array, int from, int to) implements Comparable<Prefix> {
         Prefix(WatchStream watch) {
             this(watch.prefix, 0, watch.prefix.length);
+        }
+
+        Prefix(Writes write) {
+            this(write.array(), write.keyOffset(), write.keyOffset() + write.keyLength());
         }
 
         @Override
@@ -91,6 +104,7 @@ final class WatchIndex {
         List<WatchStream> all = new ArrayList<>();
         for (Prefixes prefixes : tables.values()) {
             prefixes.groups.values().forEach(group -> all.addAll(group.watches));
+            prefixes.ofStarts.values().forEach(group -> all.addAll(group.watches));
             Stream.concat(prefixes.ofReplaced.values().stream(), prefixes.ofDeleted.values().stream())
                     .forEach(byValue -> byValue.values().forEach(group -> all.addAll(group.watches)));
         }
@@ -117,12 +131,18 @@ final class WatchIndex {
         } else if (groups.isEmpty()) {
             prefixes.byColumn(watch.ofDeletes).remove(watch.column);
         }
-        if (prefixes.groups.isEmpty() && prefixes.ofReplaced.isEmpty() && prefixes.ofDeleted.isEmpty()) {
+        if (prefixes.groups.isEmpty()
+                && prefixes.ofStarts.isEmpty()
+                && prefixes.ofReplaced.isEmpty()
+                && prefixes.ofDeleted.isEmpty()) {
             tables.remove(watch.table.id());
         }
     }
 
     private static Map<Prefix, WatchGroup> groupsFor(WatchStream watch, Prefixes prefixes) {
+        if (watch.column == WatchStream.BY_START) {
+            return prefixes.ofStarts;
+        }
         return watch.column == WatchStream.BY_KEY
                 ? prefixes.groups
                 : prefixes.byColumn(watch.ofDeletes).computeIfAbsent(watch.column, (int _) -> new LinkedHashMap<>());
@@ -133,13 +153,17 @@ final class WatchIndex {
         News news = new News(new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
         Decoder decoder = new Decoder(oldRows);
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
+            decoder.lastValues = mayRewrite(record) ? lastValuesOf(record) : null;
             for (Writes write = record.writes(); write.next(); decoder.pass(write)) {
                 Prefixes prefixes = tables.get(write.tableId());
-                if (prefixes != null) {
+                if (prefixes != null && decoder.begin(write)) {
                     if (!prefixes.groups.isEmpty()) {
                         collect(record, write, decoder, prefixes, news);
                     }
-                    var byColumn = prefixes.byColumn(write.valueLength() == Writes.NONE);
+                    if (!prefixes.ofStarts.isEmpty()) {
+                        collectStarts(record, write, decoder, prefixes.ofStarts, news);
+                    }
+                    var byColumn = prefixes.byColumn(decoder.valueLength == Writes.NONE);
                     if (!byColumn.isEmpty()) {
                         collectReplaced(record, write, decoder, byColumn, news);
                     }
@@ -153,6 +177,32 @@ final class WatchIndex {
             }
         }
         return news;
+    }
+
+    /** A memory transaction logs each write as it happens, so a row can be in its record more than once. */
+    private boolean mayRewrite(MemoryEntry record) {
+        long watchedTables = 0;
+        for (Writes write = record.writes(); write.next(); ) {
+            if (!write.onDisk() && tables.containsKey(write.tableId())) {
+                long bit = 1L << (write.tableId() % Long.SIZE);
+                if ((watchedTables & bit) != 0) {
+                    return true;
+                }
+                watchedTables |= bit;
+            }
+        }
+        return false;
+    }
+
+    private Int2ObjectHashMap<Map<Prefix, Span>> lastValuesOf(MemoryEntry record) {
+        Int2ObjectHashMap<Map<Prefix, Span>> values = new Int2ObjectHashMap<>();
+        for (Writes write = record.writes(); write.next(); ) {
+            if (tables.containsKey(write.tableId())) {
+                values.computeIfAbsent(write.tableId(), (int _) -> new HashMap<>())
+                        .put(new Prefix(write), new Span(write.valueOffset(), write.valueLength()));
+            }
+        }
+        return values;
     }
 
     private static void collectInvalidation(MemoryEntry record, Writes write, News news) {
@@ -175,6 +225,22 @@ final class WatchIndex {
             }
             if (end - start == write.keyLength()) {
                 return;
+            }
+        }
+    }
+
+    /** The nearest start at or below a key is one of the key's, or else shares all that a shorter one can have. */
+    private static void collectStarts(
+            MemoryEntry record, Writes write, Decoder decoder, NavigableMap<Prefix, WatchGroup> starts, News news) {
+        Prefix key = new Prefix(write);
+        for (var nearest = starts.floorEntry(key); nearest != null; ) {
+            Prefix start = nearest.getKey();
+            int shared = Arrays.mismatch(start.array, start.from, start.to, key.array, key.from, key.to);
+            if (shared < 0 || shared == start.to - start.from) {
+                news.add(nearest.getValue(), decoder.decode(record, write));
+                nearest = starts.lowerEntry(start);
+            } else {
+                nearest = starts.floorEntry(new Prefix(key.array, key.from, key.from + shared));
             }
         }
     }
@@ -206,7 +272,10 @@ final class WatchIndex {
         }
     }
 
-    /** Pairs an entry's writes with the rows that they replaced, which it reads only as far as it must. */
+    /**
+     * Pairs an entry's writes with the rows that they replaced, which it reads only as far as it must. A row that a transaction
+     * writes several times has one change, from the row before its first write to the row after its last.
+     */
     private static final class Decoder {
         /** A write to a disk table carries its own old row. */
         private static final ByteSource NO_OLD_ROWS = new ByteSource(new byte[0]);
@@ -216,11 +285,32 @@ final class WatchIndex {
         /** The present write, once it is decoded. All of its watches share it. */
         private Reply.@Nullable Change change;
 
+        /** By table and key, for the rows of the present record that have had no change yet. Null if no row is written twice. */
+        private @Nullable Int2ObjectHashMap<Map<Prefix, Span>> lastValues;
+
+        private int valueOffset;
+        private int valueLength;
         private int image;
         private int imagesRead;
 
         Decoder(Supplier<OldRows> source) {
             this.source = source;
+        }
+
+        /** Returns whether this write to a watched table stands for a change. */
+        boolean begin(Writes write) {
+            if (lastValues == null) {
+                valueOffset = write.valueOffset();
+                valueLength = write.valueLength();
+                return true;
+            }
+            Span last = Objects.requireNonNull(lastValues.get(write.tableId())).remove(new Prefix(write));
+            if (last == null) {
+                return false;
+            }
+            valueOffset = last.offset;
+            valueLength = last.length;
+            return valueLength != Writes.NONE || write.onDisk() || oldImage().readInt() != Writes.NONE;
         }
 
         /** Follows every write, decoded or not. */
@@ -234,7 +324,9 @@ final class WatchIndex {
                 return change;
             }
             byte[] oldValue = write.oldValue(write.onDisk() ? NO_OLD_ROWS : oldImage());
-            byte[] value = write.value();
+            byte[] value = valueLength == Writes.NONE
+                    ? null
+                    : Arrays.copyOfRange(write.array(), valueOffset, valueOffset + valueLength);
             change = new Reply.Change(
                     record.position(),
                     write.key(),

@@ -2,10 +2,11 @@ package io.twinlog.node.watches;
 
 import io.twinlog.cluster.Logs;
 import io.twinlog.ports.Clock;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.ReplacedRows;
@@ -15,12 +16,15 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableIdentity;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.admission.Places;
+import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.OldRows;
+import io.twinlog.transactions.state.Outcomes;
 import io.twinlog.transactions.state.PastTables;
+import io.twinlog.transactions.state.TableRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,10 +52,10 @@ public final class WatchService implements AutoCloseable {
     /** The most watches fit while their prefixes average 128 bytes. */
     private static final long MOST_HEAP_BYTES = 20 << 20;
 
-    private final Logs logs;
     private final Freshness freshness;
     private final ChangeHistory history;
     private final Supplier<MemoryState> memory;
+    private final DiskState disk;
     private final Clock clock;
     private final Delivery delivery;
     private final WatchCursor live;
@@ -66,15 +70,20 @@ public final class WatchService implements AutoCloseable {
 
     /** @param whenCurrent runs an action once this node has applied all that was acknowledged until now, or never */
     public WatchService(
-            Logs logs, Clock clock, long historyBytes, Consumer<Runnable> whenCurrent, Supplier<MemoryState> memory) {
-        this.logs = logs;
+            Logs logs,
+            Clock clock,
+            long historyBytes,
+            Consumer<Runnable> whenCurrent,
+            Supplier<MemoryState> memory,
+            DiskState disk) {
+        this.disk = disk;
         this.memory = memory;
         this.freshness = new Freshness(whenCurrent);
         this.history = new ChangeHistory(logs, historyBytes);
         this.clock = clock;
         Output output = new Output();
-        live = new WatchCursor(output, 2);
-        catchUp = new CatchUp(history, this::past, output, this::onCaughtUp);
+        live = new WatchCursor(output, this::outcomes, 2);
+        catchUp = new CatchUp(history, this::past, this::outcomes, output, this::onCaughtUp);
         delivery = new Delivery(memory, this::onCongested);
     }
 
@@ -97,10 +106,10 @@ public final class WatchService implements AutoCloseable {
         Table dropped =
                 after.epoch() == applied.epoch() ? past().droppedAfter(after.position(), command.table()) : null;
         Table table = dropped != null ? dropped : schema().table(command.table());
-        Optional<ReplacedRows> replaced = ReplacedRows.inPrefix(command.prefix())
-                .filter(rows ->
-                        logs.featureLevel() >= (rows.deleted() ? FeatureLevel.RELEASE_0_7 : FeatureLevel.RELEASE_0_6));
-        int column = replaced.map(rows -> rows.columnIn(table)).orElse(WatchStream.BY_KEY);
+        Optional<ReplacedRows> replaced =
+                command.lastIsStart() ? Optional.empty() : ReplacedRows.inPrefix(command.prefix());
+        int column = replaced.map(rows -> rows.columnIn(table))
+                .orElse(command.lastIsStart() ? WatchStream.BY_START : WatchStream.BY_KEY);
         byte[] prefix = replaced.map(ReplacedRows::encodedText).orElseGet(() -> encodePrefix(table, command, after));
         if (after.compareTo(applied) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("version " + after + " is in the future; the latest is " + applied);
@@ -142,7 +151,9 @@ public final class WatchService implements AutoCloseable {
 
     private byte[] encodePrefix(Table table, Command.Watch command, Version after) {
         try {
-            return Keys.encodePrefix(table, command.prefix());
+            return command.lastIsStart()
+                    ? Keys.encodeStart(table, command.prefix())
+                    : Keys.encodePrefix(table, command.prefix());
         } catch (Failure misfit) {
             throw targetOf(table, after).isSuccessor()
                     ? ErrorCode.NO_SUCH_TABLE.failure("the table " + table.name() + " was dropped")
@@ -160,11 +171,35 @@ public final class WatchService implements AutoCloseable {
                 table.id(),
                 identity.madeIn(),
                 identity.nameFreedAt().compareTo(after) > 0,
-                memory.get().published());
+                memory.get().published(),
+                mayMeanAnotherTable(table, after) ? applied : Version.ZERO);
+    }
+
+    /** Old feature levels kept no full record of drops. See journal/bugs/a-watch-from-before-the-migration.md. */
+    private boolean mayMeanAnotherTable(Table table, Version after) {
+        Identities known = schema().identities();
+        ChangeLog log = disk.changeLog();
+        if (!known.precedesMigration(after) || after.equals(applied)) {
+            return false;
+        } else if (after.position() == 0
+                && after.epoch() > 1
+                && TableRef.of(table).onDisk()
+                && !log.hasEveryCommit()) {
+            // An older release may have told of this reset a reader that took the table for one in memory.
+            return true;
+        } else if (after.epoch() == applied.epoch() && past().reaches(after.position())) {
+            return false;
+        }
+        return known.isDropInDoubt(table.id(), after)
+                || !(known.recordsDropsAfter(after) || log.reaches(after) || log.hasEveryCommit());
     }
 
     private Schema schema() {
         return memory.get().committed().schema();
+    }
+
+    private Outcomes outcomes() {
+        return memory.get().outcomes();
     }
 
     private PastTables past() {
@@ -193,7 +228,9 @@ public final class WatchService implements AutoCloseable {
 
     /** The tables now stand at this version with no known past: a new epoch, or a copy. */
     public void restartAt(Version version) {
-        Reply.WatchEnd why = version.epoch() > applied.epoch() ? Reply.WatchEnd.RESET : Reply.WatchEnd.UNAVAILABLE;
+        // A fenced site's watchers keep their places, and hear of the reset from the next primary.
+        boolean isReset = version.epoch() > applied.epoch() && !Generations.isStandby(version.epoch());
+        Reply.WatchEnd why = isReset ? Reply.WatchEnd.RESET : Reply.WatchEnd.UNAVAILABLE;
         applied = version;
         history.clear();
         endAll(why);
@@ -264,8 +301,6 @@ public final class WatchService implements AutoCloseable {
         for (WatchStream watch : watches) {
             if (!live.equals(watch.cursor)) {
                 lagging.add(watch.sequence);
-            } else if (connection.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
-                watch.reportProgress(applied);
             } else {
                 moved |= watch.sentThrough < applied.position();
                 watch.noteSent(applied.position());
@@ -299,7 +334,7 @@ public final class WatchService implements AutoCloseable {
             delivery.send(watches, changes, new Version(applied.epoch(), through));
         }
 
-        /** The progress lets a client tell this version from that of a node of release 0.6, which may be later. */
+        /** A client takes this for the version of the drop only if the progress comes just before it. */
         @Override
         public void endAsDropped(WatchStream watch, long position) {
             cancel(watch.connection, watch.sequence);
@@ -307,6 +342,11 @@ public final class WatchService implements AutoCloseable {
                     watch.sequence, watch.table.id(), List.of(), new Version(applied.epoch(), position - 1)));
             watch.connection.send(new Reply.WatchEnded(
                     watch.sequence, Reply.WatchEnd.TABLE_DROPPED, new Version(applied.epoch(), position)));
+        }
+
+        @Override
+        public void holdUntilSettled(WatchStream watch, long diskIndex) {
+            catchUp.holdUntilSettled(watch, diskIndex);
         }
 
         @Override

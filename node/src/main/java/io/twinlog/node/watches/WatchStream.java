@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 /** One client's stream of one table's changes. */
 final class WatchStream {
     static final int BY_KEY = -1;
+    /** Its prefix ends within a column. */
+    static final int BY_START = -2;
 
     private static final long HEAP_BYTES = 512;
 
     final ClientConnection connection;
     final long sequence;
     final Table table;
-    /** The column by which it watches replaced rows, or {@link #BY_KEY}. */
+    /** The column by which it watches replaced rows, or {@link #BY_KEY} or {@link #BY_START}. */
     final int column;
     /** Whether it watches the deletes of those rows instead. */
     final boolean ofDeletes;
@@ -31,6 +33,9 @@ final class WatchStream {
     /** Null while it waits to catch up. */
     @Nullable
     WatchCursor cursor;
+
+    /** The disk index whose settlement it last waited for. */
+    long awaitedIndex;
 
     /** What its client was last told to name the columns by. */
     @Nullable

@@ -6,16 +6,16 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each character is a seat's origin, and a question mark is a seat of release 0.5. */
+/** Each character is a seat's origin. */
 class ChecksumVoteTest {
     @ParameterizedTest
-    @CsvSource({"ab, ???", "ab, c??", "abcd, ?????", "ab, ??", "a, ??"})
-    void upgradedSeatsThatAreNoMajorityDoNotOutvoteTheRest(String first, String second) {
+    @CsvSource({"aa, b", "ab, cd", "a, bbbb", "a, b"})
+    void copiesOfOneSeatOutvoteNobody(String first, String second) {
         assertThat(winner(first, second)).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"ab, ?", "abc, ??", "ab?, ??", "ab??, c", "ab, ccc"})
+    @CsvSource({"ab, c", "abc, de", "aab, c", "ab, ccc"})
     void otherwiseAMajorityOfWitnessesWins(String first, String second) {
         assertThat(winner(first, second)).contains(first);
     }
@@ -23,7 +23,7 @@ class ChecksumVoteTest {
     private static Optional<String> winner(String... sides) {
         ChecksumVote<String> vote = new ChecksumVote<>(String.join("", sides).length());
         for (String side : sides) {
-            side.chars().forEach(origin -> vote.add(side, origin == '?' ? null : Character.toString(origin)));
+            side.chars().forEach(origin -> vote.add(side, Character.toString(origin)));
         }
         return vote.winner();
     }

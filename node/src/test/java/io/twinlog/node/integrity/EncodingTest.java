@@ -27,7 +27,7 @@ class EncodingTest {
     @Test
     void notes() {
         for (int round = 0; round < ROUNDS; round++) {
-            String origin = random.nextBoolean() ? null : name();
+            String origin = name();
             ChecksumSample reading = new ChecksumSample(any(Storage.values()), random.nextLong(), random.nextLong());
             Map<TableRef, RowDigest> digests = Map.of(table(), new RowDigest(random.nextInt(1000), random.nextLong()));
             ChecksumMessage note = any(new ChecksumMessage[] {
@@ -42,7 +42,7 @@ class EncodingTest {
                         round,
                         1,
                         origin,
-                        origin == null ? null : name(),
+                        name(),
                         digests),
                 new ChecksumMessage.Verdict(
                         random.nextLong(),

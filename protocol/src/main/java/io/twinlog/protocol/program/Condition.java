@@ -43,6 +43,17 @@ public sealed interface Condition {
         GT,
         GE,
         /** Of two strings or two byte strings, the left begins with the right. False if either is null. */
-        STARTS_WITH
+        STARTS_WITH,
+        /**
+         * The left is a topic that the MQTT filter on the right matches. False if the left is null or no valid topic. The
+         * transaction fails if the right is no valid filter.
+         */
+        MATCHES_FILTER,
+        /** The reverse: the left is an MQTT filter that matches the topic on the right, which must be valid. */
+        MATCHES_TOPIC;
+
+        public boolean isOnTopics() {
+            return this == MATCHES_FILTER || this == MATCHES_TOPIC;
+        }
     }
 }

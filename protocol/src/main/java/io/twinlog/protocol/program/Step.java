@@ -53,19 +53,22 @@ public sealed interface Step {
     }
 
     /**
-     * What feature level 5 adds to a scan or a count.
+     * Which rows a scan or a count takes within its bounds, and in which direction.
      *
      * @param startsWith empty, or the first characters or bytes of the column that follows the prefix
      * @param where a test of each row within the bounds, whose columns are {@link Expression.RowColumn}s
+     * @param columns those that a scan returns, or none for all
      */
     record Selection(
             boolean descending,
             Map<String, Expression> startsWith,
-            @Nullable Condition where) {
+            @Nullable Condition where,
+            List<String> columns) {
         public static final Selection NONE = new Selection(false, Map.of(), null);
 
-        public static final String NEEDS_LEVEL =
-                "filters, descending scans, startsWith and counts as values need feature level 5; finish the upgrade to 0.6.0";
+        public Selection(boolean descending, Map<String, Expression> startsWith, @Nullable Condition where) {
+            this(descending, startsWith, where, List.of());
+        }
     }
 
     /**
@@ -126,8 +129,17 @@ public sealed interface Step {
         }
     }
 
-    /** Deletes every row whose leading key columns have these values, and returns how many there were. */
-    record DeletePrefix(String table, Map<String, Expression> prefix, boolean quiet) implements OnTable {
+    /**
+     * Deletes every row whose leading key columns have these values, and returns how many there were.
+     *
+     * @param startsWith as in a {@link Selection}
+     */
+    record DeletePrefix(String table, Map<String, Expression> prefix, boolean quiet, Map<String, Expression> startsWith)
+            implements OnTable {
+        public DeletePrefix(String table, Map<String, Expression> prefix, boolean quiet) {
+            this(table, prefix, quiet, Map.of());
+        }
+
         @Override
         public boolean writes() {
             return true;

@@ -146,12 +146,16 @@ public final class EncodedCall {
 
     /** Whether its command is a {@link Command.Local}. */
     public boolean isLocal() {
-        return tag == Tags.READ || tag == Tags.WATCH || tag == Tags.ADMIN || readsThePast();
+        return tag == Tags.READ
+                || tag == Tags.WATCH
+                || tag == Tags.WATCH_STARTS_WITH
+                || tag == Tags.ADMIN
+                || readsThePast();
     }
 
     /** Whether it reads the change log or past tables. */
     public boolean readsThePast() {
-        return tag == Tags.READ_PAST_TABLES || tag == Tags.READ_CHANGES;
+        return tag == Tags.READ_PAST_TABLES || tag == Tags.READ_CHANGES || tag == Tags.READ_MANY_CHANGES;
     }
 
     public boolean hasProgram() {
@@ -187,7 +191,7 @@ public final class EncodedCall {
             Failure.checkLimit(argumentsLength(), Limits.REQUEST_BYTES, "bytes in a request");
             Arguments.check(array, argumentsAt, end);
         } else {
-            Failure.checkLimit(argumentsLength(), Wire.PLAIN_COMMAND_BYTES, "bytes in a command");
+            Failure.checkLimit(argumentsLength(), Wire.mostCommandBytes(tag), "bytes in a command");
         }
     }
 

@@ -42,8 +42,10 @@ public final class FrameWriter {
     }
 
     /** Writes a {@link Reply.Done} without making the object. */
-    public void addDone(long sequence, long epoch, long position, byte[] result, int offset, int length) {
-        ReplyCodec.writeDone(sequence, epoch, position, frameWithRoom()).writeBytes(result, offset, length);
+    public void addDone(
+            long sequence, long epoch, long position, long counterpart, byte[] result, int offset, int length) {
+        ReplyCodec.writeDone(sequence, epoch, position, counterpart, frameWithRoom())
+                .writeBytes(result, offset, length);
     }
 
     public int size() {

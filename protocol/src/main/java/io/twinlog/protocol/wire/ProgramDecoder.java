@@ -13,6 +13,7 @@ import io.twinlog.protocol.program.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads a program from bytes that are not trusted. */
 public final class ProgramDecoder {
@@ -53,9 +54,12 @@ public final class ProgramDecoder {
                         in.readBoolean() ? columns() : null,
                         in.readBoolean() ? expression(1) : null,
                         in.readBoolean());
-            case Tags.SCAN_STEP, Tags.SELECTIVE_SCAN_STEP -> scan(tag != Tags.SCAN_STEP);
-            case Tags.COUNT_STEP, Tags.SELECTIVE_COUNT_STEP -> new Step.Count(scan(tag != Tags.COUNT_STEP));
+            case Tags.SCAN_STEP, Tags.SELECTIVE_SCAN_STEP -> scan(tag != Tags.SCAN_STEP, false);
+            case Tags.CHOSEN_COLUMNS_STEP -> scan(true, true);
+            case Tags.COUNT_STEP, Tags.SELECTIVE_COUNT_STEP -> new Step.Count(scan(tag != Tags.COUNT_STEP, false));
             case Tags.DELETE_PREFIX_STEP -> new Step.DeletePrefix(in.readString(), columns(), in.readBoolean());
+            case Tags.DELETE_STARTS_WITH_STEP ->
+                new Step.DeletePrefix(in.readString(), columns(), in.readBoolean(), columns());
             case Tags.LOCK_TABLE_STEP -> new Step.LockTable(in.readString(), in.readBoolean());
             case Tags.IF_STEP -> new Step.If(condition(1), steps(depth + 1), steps(depth + 1));
             case Tags.ABORT_STEP -> new Step.Abort(expression(1));
@@ -64,7 +68,7 @@ public final class ProgramDecoder {
         };
     }
 
-    private Step.Scan scan(boolean selective) {
+    private Step.Scan scan(boolean selective, boolean chooses) {
         return new Step.Scan(
                 in.readString(),
                 in.readBoolean() ? in.readString() : null,
@@ -75,9 +79,19 @@ public final class ProgramDecoder {
                 in.readVarInt(),
                 in.readBoolean(),
                 selective
-                        ? new Step.Selection(in.readBoolean(), columns(), in.readBoolean() ? condition(1) : null)
+                        ? new Step.Selection(
+                                in.readBoolean(),
+                                columns(),
+                                in.readBoolean() ? condition(1) : null,
+                                chooses ? names() : List.of())
                         : Step.Selection.NONE,
                 null);
+    }
+
+    private List<String> names() {
+        int count = in.readVarInt();
+        ProgramBudget.columns(count);
+        return Stream.generate(in::readString).limit(count).toList();
     }
 
     /** Sorted, so that the order in which a client listed the columns changes nothing. */

@@ -23,10 +23,6 @@ public final class ProgramEncoder {
     private final int givenArguments;
     private int nextArgument;
     private boolean hasNoShape;
-    private int version = Wire.LOWEST_VERSION;
-
-    /** @param version the lowest version of the protocol that has all of the program */
-    public record Needs(int bytes, int version) {}
 
     private ProgramEncoder(@Nullable ByteSink literals, int givenArguments) {
         this.literals = literals;
@@ -54,10 +50,10 @@ public final class ProgramEncoder {
     }
 
     /** Throws as {@link #encode} does. */
-    public static Needs needsOf(Program program) {
+    public static int sizeOf(Program program) {
         ProgramEncoder encoder = new ProgramEncoder(null, 0);
         encoder.steps(program.steps(), 1);
-        return new Needs(encoder.out.size(), encoder.version);
+        return encoder.out.size();
     }
 
     private void steps(List<Step> steps, int depth) {
@@ -69,14 +65,23 @@ public final class ProgramEncoder {
         budget.step(depth);
         if (step instanceof Step.Row row) {
             row(row);
+        } else if (step instanceof Step.Scan scan && !scan.selection().columns().isEmpty()) {
+            scan(Tags.SCAN_STEP, Tags.CHOSEN_COLUMNS_STEP, scan);
+            ProgramBudget.columns(scan.selection().columns().size());
+            out.writeList(scan.selection().columns(), (name, to) -> to.writeString(name));
         } else if (step instanceof Step.Scan scan) {
             scan(Tags.SCAN_STEP, Tags.SELECTIVE_SCAN_STEP, scan);
         } else if (step instanceof Step.Count count) {
             scan(Tags.COUNT_STEP, Tags.SELECTIVE_COUNT_STEP, count.scan());
         } else if (step instanceof Step.DeletePrefix delete) {
-            out.writeByte(Tags.DELETE_PREFIX_STEP).writeString(delete.table());
+            boolean isPlain = delete.startsWith().isEmpty();
+            out.writeByte(isPlain ? Tags.DELETE_PREFIX_STEP : Tags.DELETE_STARTS_WITH_STEP)
+                    .writeString(delete.table());
             columns(delete.prefix());
             out.writeBoolean(delete.quiet());
+            if (!isPlain) {
+                columns(delete.startsWith());
+            }
         } else if (step instanceof Step.LockTable lock) {
             out.writeByte(Tags.LOCK_TABLE_STEP).writeString(lock.table()).writeBoolean(lock.exclusive());
         } else if (step instanceof Step.If branch) {
@@ -114,7 +119,6 @@ public final class ProgramEncoder {
             scan(plainTag, scan);
             return;
         }
-        version = Wire.RELEASE_0_6_VERSION;
         scan(selectiveTag, scan);
         out.writeBoolean(selection.descending());
         columns(selection.startsWith());
@@ -164,10 +168,8 @@ public final class ProgramEncoder {
             number(column.step(), "the number of a step");
             out.writeString(column.column());
         } else if (expression instanceof Expression.RowColumn column) {
-            version = Wire.RELEASE_0_6_VERSION;
             out.writeByte(Tags.ROW_COLUMN).writeString(column.column());
         } else if (expression instanceof Expression.CountOf count) {
-            version = Wire.RELEASE_0_6_VERSION;
             out.writeByte(Tags.COUNT_OF);
             number(count.rows().step(), "the number of a step");
         } else if (expression instanceof Expression.Context context) {
@@ -192,7 +194,6 @@ public final class ProgramEncoder {
             out.writeByte(Tags.FOUND);
             number(found.step(), "the number of a step");
         } else if (condition instanceof Condition.Compare compare) {
-            version = compare.relation() == Condition.Relation.STARTS_WITH ? Wire.RELEASE_0_6_VERSION : version;
             out.writeByte(Tags.COMPARE);
             expression(compare.left(), 1);
             out.writeByte(compare.relation().ordinal());

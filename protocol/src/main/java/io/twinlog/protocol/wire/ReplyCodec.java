@@ -39,6 +39,9 @@ public final class ReplyCodec {
     private static final int CLIENT_COUNT = 20;
     private static final int OUTGROWN = 21;
     private static final int WELCOME_WITH_ADDRESS = 24;
+    private static final int DONE_WITH_COUNTERPART = 25;
+    private static final int WELCOME_WITH_SITE = 30;
+    private static final int DISK_CREDIT = 26;
     /** Stands before a change that has a time, in place of its position. No change has this one. */
     private static final long TIMED_CHANGE = 0;
 
@@ -49,7 +52,8 @@ public final class ReplyCodec {
 
     public static void write(Reply reply, ByteSink out) {
         if (reply instanceof Reply.Done done) {
-            writeDone(done.sequence(), done.epoch(), done.position(), out).writeBytes(done.result());
+            writeDone(done.sequence(), done.epoch(), done.position(), done.counterpart(), out)
+                    .writeBytes(done.result());
         } else if (reply instanceof Reply.Failed failed) {
             out.writeByte(FAILED).writeVarLong(failed.sequence()).writeVarLong(failed.epoch());
             out.writeByte(failed.code().ordinal()).writeString(failed.message());
@@ -67,15 +71,24 @@ public final class ReplyCodec {
             out.writeByte(CLOCK).writeVarLong(clock.nodeMicros());
         } else if (reply instanceof Reply.Credit credit) {
             out.writeByte(CREDIT).writeVarLong(credit.calls());
+        } else if (reply instanceof Reply.DiskCredit credit) {
+            out.writeByte(DISK_CREDIT).writeVarLong(credit.through()).writeVarLong(credit.bytes());
         } else if (reply instanceof Reply.ClientCount count) {
             out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
         } else if (reply instanceof Reply.Outgrown outgrown) {
             out.writeByte(OUTGROWN).writeVarLong(outgrown.sequence()).writeVarLong(outgrown.resultBytes());
         } else if (reply instanceof Reply.Welcome welcome) {
-            out.writeByte(welcome.address().isEmpty() ? WELCOME : WELCOME_WITH_ADDRESS);
+            Reply.Welcome.Site site = welcome.site();
+            out.writeByte(
+                    site != null ? WELCOME_WITH_SITE : welcome.address().isEmpty() ? WELCOME : WELCOME_WITH_ADDRESS);
             out.writeVarLong(welcome.version()).writeLong(welcome.clusterId());
             out.writeString(welcome.node()).writeList(welcome.seatAddresses(), (seat, to) -> to.writeString(seat));
-            if (!welcome.address().isEmpty()) {
+            if (site != null) {
+                out.writeString(welcome.address())
+                        .writeLong(site.id())
+                        .writeVarLong(site.epoch())
+                        .writeBoolean(site.isBlank());
+            } else if (!welcome.address().isEmpty()) {
                 out.writeString(welcome.address());
             }
         } else if (reply instanceof Reply.Rejected rejected) {
@@ -105,8 +118,10 @@ public final class ReplyCodec {
     }
 
     /** Writes all of a {@link Reply.Done} but its result. */
-    static ByteSink writeDone(long sequence, long epoch, long position, ByteSink out) {
-        return out.writeByte(DONE).writeVarLong(sequence).writeVarLong(epoch).writeVarLong(position);
+    static ByteSink writeDone(long sequence, long epoch, long position, long counterpart, ByteSink out) {
+        out.writeByte(counterpart == 0 ? DONE : DONE_WITH_COUNTERPART);
+        out.writeVarLong(sequence).writeVarLong(epoch).writeVarLong(position);
+        return counterpart == 0 ? out : out.writeVarLong(counterpart);
     }
 
     /** Keeps none of the source's array. */
@@ -114,6 +129,8 @@ public final class ReplyCodec {
         int tag = in.readByte();
         return switch (tag) {
             case DONE -> new Reply.Done(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readBytes());
+            case DONE_WITH_COUNTERPART ->
+                new Reply.Done(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readBytes());
             case FAILED -> new Reply.Failed(in.readVarLong(), in.readVarLong(), in.readEnum(CODES), in.readString());
             case CHANGES -> readChanges(in, false);
             case CHANGES_WITH_CAUSES -> readChanges(in, true);
@@ -124,15 +141,19 @@ public final class ReplyCodec {
             case PONG -> new Reply.Pong(in.readVarLong(), in.readVarLong());
             case CLOCK -> new Reply.Clock(in.readVarLong());
             case CREDIT -> new Reply.Credit(in.readVarLong());
+            case DISK_CREDIT -> new Reply.DiskCredit(in.readVarLong(), in.readVarLong());
             case OUTGROWN -> new Reply.Outgrown(in.readVarLong(), in.readVarInt());
             case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
-            case WELCOME, WELCOME_WITH_ADDRESS ->
+            case WELCOME, WELCOME_WITH_ADDRESS, WELCOME_WITH_SITE ->
                 new Reply.Welcome(
                         in.readVarInt(),
                         in.readLong(),
                         in.readString(),
                         in.readList(ByteSource::readString),
-                        tag == WELCOME ? "" : in.readString());
+                        tag == WELCOME ? "" : in.readString(),
+                        tag == WELCOME_WITH_SITE
+                                ? new Reply.Welcome.Site(in.readLong(), in.readVarLong(), in.readBoolean())
+                                : null);
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
             case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());

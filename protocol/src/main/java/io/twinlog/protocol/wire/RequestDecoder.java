@@ -112,20 +112,23 @@ public final class RequestDecoder {
             case Tags.GRANT_LEASE -> new Command.GrantLease(in.readVarInt());
             case Tags.RENEW_LEASE -> new Command.RenewLease(new LeaseId(Version.read(in)));
             case Tags.END_LEASE -> new Command.EndLease(new LeaseId(Version.read(in)));
-            case Tags.WATCH ->
-                new Command.Watch(in.readString(), prefix(in), in.readBoolean() ? Version.read(in) : null);
+            case Tags.WATCH, Tags.WATCH_STARTS_WITH ->
+                new Command.Watch(
+                        in.readString(), prefix(in), in.readBoolean() ? Version.read(in) : null, tag != Tags.WATCH);
             case Tags.READ_PAST_TABLES ->
                 new Command.ReadPastTables(
                         Version.read(in),
                         list(in, ByteSource::readVarInt, Limits.TABLES, "tables in a request"),
                         list(in, ByteSource::readString, Limits.TABLES, "tables in a request"));
-            case Tags.READ_CHANGES ->
+            case Tags.READ_CHANGES, Tags.READ_MANY_CHANGES ->
                 new Command.ReadChanges(
                         list(in, ByteSource::readString, Limits.TABLES_PER_WATCH, "tables in a watch"),
                         prefix(in),
                         Version.read(in),
                         Version.read(in),
-                        HistoryPosition.read(in));
+                        HistoryPosition.read(in),
+                        tag == Tags.READ_CHANGES ? 0 : in.readVarInt());
+            case Tags.SITE -> new Command.Site(in.readBytes(), in.readBoolean());
             case Tags.ADMIN -> new Command.Admin(in.readString(), in.readString());
             default -> throw new MalformedException("no command has the tag " + tag);
         };

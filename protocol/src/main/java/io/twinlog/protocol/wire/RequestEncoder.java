@@ -16,7 +16,8 @@ public final class RequestEncoder {
     public static void check(Command command) {
         ByteSink out = new ByteSink();
         command(command, out);
-        Failure.checkLimit(out.size(), Limits.REQUEST_BYTES, "bytes in a request");
+        Failure.checkLimit(
+                command instanceof Command.Site ? 0 : out.size(), Limits.REQUEST_BYTES, "bytes in a request");
     }
 
     public static void write(Request request, ByteSink out) {
@@ -67,7 +68,7 @@ public final class RequestEncoder {
         } else {
             ByteSink body = new ByteSink();
             int tag = plainCommand(command, body);
-            Failure.checkLimit(body.size(), Wire.PLAIN_COMMAND_BYTES, "bytes in a command");
+            Failure.checkLimit(body.size(), Wire.mostCommandBytes(tag), "bytes in a command");
             out.writeByte(tag).writeBytes(body.array(), 0, body.size());
         }
     }
@@ -121,7 +122,7 @@ public final class RequestEncoder {
             if (watch.after() != null) {
                 watch.after().write(out);
             }
-            return Tags.WATCH;
+            return watch.lastIsStart() ? Tags.WATCH_STARTS_WITH : Tags.WATCH;
         } else if (command instanceof Command.ReadPastTables past) {
             past.at().write(out);
             out.writeList(past.tableIds(), (id, to) -> to.writeVarLong(id));
@@ -133,10 +134,17 @@ public final class RequestEncoder {
             read.after().write(out);
             read.until().write(out);
             read.seen().write(out);
-            return Tags.READ_CHANGES;
+            if (read.creditBytes() == 0) {
+                return Tags.READ_CHANGES;
+            }
+            out.writeVarLong(read.creditBytes());
+            return Tags.READ_MANY_CHANGES;
         } else if (command instanceof Command.Admin admin) {
             out.writeString(admin.action()).writeString(admin.argument());
             return Tags.ADMIN;
+        } else if (command instanceof Command.Site site) {
+            out.writeBytes(site.request()).writeBoolean(site.writes());
+            return Tags.SITE;
         } else if (command instanceof Command.ReadSchema) {
             return Tags.READ_SCHEMA;
         }

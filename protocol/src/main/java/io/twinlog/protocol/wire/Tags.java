@@ -30,6 +30,9 @@ final class Tags {
     static final int READ_PAST_TABLES = 15;
     static final int READ_CHANGES = 16;
     static final int FINISH_DRAFT = 17;
+    static final int READ_MANY_CHANGES = 18;
+    static final int SITE = 24;
+    static final int WATCH_STARTS_WITH = 20;
 
     static final int ROW_STEP = 1;
     static final int SCAN_STEP = 2;
@@ -41,6 +44,8 @@ final class Tags {
     static final int COUNT_STEP = 8;
     static final int SELECTIVE_SCAN_STEP = 9;
     static final int SELECTIVE_COUNT_STEP = 10;
+    static final int CHOSEN_COLUMNS_STEP = 11;
+    static final int DELETE_STARTS_WITH_STEP = 12;
 
     static final int LITERAL = 1;
     static final int ARGUMENT = 2;

@@ -17,17 +17,17 @@ public final class Wire {
     /** "TWLR": like a detour, but to the node whose address comes in a frame before the hello. */
     public static final int RELAY_MAGIC = 0x54574C52;
 
-    /** That of release 0.5. Older clients and nodes are refused. */
-    public static final int LOWEST_VERSION = 4;
+    /** That of release 0.7. Older clients and nodes are refused. */
+    public static final int LOWEST_VERSION = 5;
 
     /**
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
      * that reading a message does not depend on the version.
      */
-    public static final int HIGHEST_VERSION = 5;
+    public static final int HIGHEST_VERSION = 6;
 
-    /** All that release 0.6 adds. Nodes name it from feature level 5 on. */
-    public static final int RELEASE_0_6_VERSION = 5;
+    /** All that release 0.8 adds. Nodes name it from feature level 7 on. */
+    public static final int RELEASE_0_8_VERSION = 6;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 
@@ -46,6 +46,11 @@ public final class Wire {
     public static final int PREPARED_BYTES_PER_CONNECTION = 4 << 20;
 
     private Wire() {}
+
+    /** A request to a standby may hold the rows of the largest transaction, and a little about each. */
+    static int mostCommandBytes(int tag) {
+        return tag == Tags.SITE ? REQUEST_FRAME_BYTES - 2 * BATCH_BYTES : PLAIN_COMMAND_BYTES;
+    }
 
     /** Returns the length from a frame's header, if a frame may be that long. */
     public static int checkFrameLength(int length, int limit) {

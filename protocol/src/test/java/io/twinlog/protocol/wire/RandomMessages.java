@@ -84,13 +84,14 @@ final class RandomMessages {
             case 9 -> new Command.EndLease(new LeaseId(version()));
             case 10 ->
                 random.nextBoolean()
-                        ? new Command.Watch(text(), some(this::value), maybe(this::version))
+                        ? new Command.Watch(text(), some(this::value), maybe(this::version), flag())
                         : new Command.ReadChanges(
                                 some(this::text),
                                 some(this::value),
                                 version(),
                                 version(),
-                                new HistoryPosition(new HistoryId(count(), random.nextLong()), count()));
+                                new HistoryPosition(new HistoryId(count(), random.nextLong()), count()),
+                                random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE));
             case 11 ->
                 random.nextBoolean()
                         ? new Command.Admin(text(), text())
@@ -116,7 +117,7 @@ final class RandomMessages {
                                 some(this::count),
                                 some(this::table),
                                 identities()));
-            case 5 -> new Reply.Done(number(), number(), number(), bytes());
+            case 5 -> new Reply.Done(number(), number(), number(), number(), bytes());
             case 6 -> new Reply.Failed(number(), number(), one(ErrorCode.values()), text());
             case 7 ->
                 one(new Reply[] {
@@ -124,6 +125,7 @@ final class RandomMessages {
                     new Reply.Clock(number()),
                     new Reply.ClientCount(count()),
                     new Reply.Credit(number()),
+                    new Reply.DiskCredit(number(), number()),
                     new Reply.Outgrown(number(), (int) (number() & Integer.MAX_VALUE)),
                     new Reply.WatchProgress(version(), some(this::number)),
                     new Reply.SharedChanges(some(this::number), count(), bytes(), version()),
@@ -185,8 +187,10 @@ final class RandomMessages {
 
     private Step step(int depth) {
         return switch (random.nextInt(depth > 0 ? 7 : 6)) {
-            case 0 -> new Step.Scan(text(), maybe(this::text), map(), map(), map(), map(), count(), flag());
-            case 1 -> new Step.DeletePrefix(text(), map(), flag());
+            case 0 ->
+                new Step.Scan(
+                        text(), maybe(this::text), map(), map(), map(), map(), count(), flag(), selection(), null);
+            case 1 -> new Step.DeletePrefix(text(), map(), flag(), startsWith());
             case 2 -> new Step.LockTable(text(), flag());
             case 3 -> flag() ? new Step.Abort(expression(2)) : new Step.Check(count());
             case 6 -> new Step.If(condition(3), some(() -> step(depth - 1)), some(() -> step(depth - 1)));
@@ -199,6 +203,17 @@ final class RandomMessages {
                         maybe(() -> expression(1)),
                         flag());
         };
+    }
+
+    /** One that selects nothing is not sent. */
+    private Step.Selection selection() {
+        Step.Selection selection = new Step.Selection(flag(), map(), maybe(() -> condition(1)), some(this::text));
+        return flag() || selection.equals(Step.Selection.NONE) ? Step.Selection.NONE : selection;
+    }
+
+    private Map<String, Expression> startsWith() {
+        Map<String, Expression> columns = map();
+        return columns.isEmpty() ? Map.of() : columns;
     }
 
     private Map<String, Expression> map() {

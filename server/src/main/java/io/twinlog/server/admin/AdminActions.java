@@ -9,7 +9,6 @@ import io.twinlog.cluster.Seat;
 import io.twinlog.node.AdminHandler;
 import io.twinlog.node.Node;
 import io.twinlog.node.replica.EngineStatus;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
@@ -45,6 +44,7 @@ public final class AdminActions implements AdminHandler {
     static final String OBEYS_CREDENTIALS = "credentials-obeyed";
     static final String CONFIRM_CLOCK = "clock-confirm";
     static final String DECLARE_LOST = "seats-lost";
+    static final String PREVAIL = "seats-prevail";
     static final String CHANGE_SEATS = "seats-change";
     static final String EDIT_SEATS = "seats-edit";
     static final String REPORT_BACKUP = BackupSource.PREFIX + "report";
@@ -106,7 +106,11 @@ public final class AdminActions implements AdminHandler {
 
     private void confirmDiskIndex(LongConsumer done) {
         MemoryState memory = node.engine().memory();
-        node.engine().whenCurrent(memory, () -> done.accept(memory.committed().publishedDiskIndex()));
+        node.engine()
+                .whenCurrent(
+                        memory,
+                        () -> done.accept(
+                                node.disk().entryCovering(memory.committed().publishedDiskIndex())));
     }
 
     @Override
@@ -127,6 +131,9 @@ public final class AdminActions implements AdminHandler {
         if (backups != null
                 && command.action().startsWith(BackupSource.PREFIX)
                 && !List.of(REPORT_BACKUP, BACKUP_CLOCK).contains(command.action())) {
+            if (!node.disk().site(node.cluster().clusterId()).phase().isWhole()) {
+                throw ErrorCode.UNAVAILABLE.failure("this standby is still copying the primary's tables");
+            }
             backups.handle(connection, sequence, command);
             return;
         }
@@ -191,11 +198,12 @@ public final class AdminActions implements AdminHandler {
             }
             case DECLARE_LOST -> {
                 Input order = Json.parse(command.argument()).allowOnly(List.of("seats", "epochAbove"));
-                long epochAbove = order.optional("epochAbove", bound -> bound.integer(1, EpochBound.HIGHEST), 0L);
+                long epochAbove = order.optional("epochAbove", AdminActions::readEpochBound, 0L);
                 node.cluster()
                         .seatCommands()
                         .declareLost(order.field("seats").list(this::knownSeat), epochAbove, ordered);
             }
+            case PREVAIL -> ordered.accept(node.cluster().seatCommands().prevail());
             case CHANGE_SEATS -> node.cluster().seatCommands().changeSeats(readSeats(seats(command)), ordered);
             case EDIT_SEATS -> {
                 Input edit = Json.parse(command.argument()).allowOnly(List.of("from", "gone", "seats", "staying"));
@@ -222,16 +230,22 @@ public final class AdminActions implements AdminHandler {
     /** It gives ages, so that the sender's clock need not agree with the cluster's. */
     private BackupProgress readProgress(Input report, String credential) {
         long now = System.currentTimeMillis();
-        long follower = node.cluster().featureLevel() >= FeatureLevel.RELEASE_0_7
-                ? BackupProgress.idOf(
-                        credential, report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), 0L))
-                : BackupProgress.UNNAMED;
+        long follower = BackupProgress.idOf(
+                credential, report.optional("follower", id -> id.integer(Long.MIN_VALUE, Long.MAX_VALUE), 0L));
         return new BackupProgress(
                 Map.of(
                         follower,
                         report.optional("followed", version -> version.checkText(Version::parse), Version.ZERO)),
                 report.optional("fullAgeMs", age -> now - age.integer(0, now), 0L),
                 report.optional("continuousAgeMs", age -> now - age.integer(0, now), 0L));
+    }
+
+    public static long readEpochBound(Input bound) {
+        try {
+            return EpochBound.checked(bound.integer(1, Long.MAX_VALUE));
+        } catch (IllegalArgumentException e) {
+            throw bound.bad(String.valueOf(e.getMessage()));
+        }
     }
 
     private long epoch() {

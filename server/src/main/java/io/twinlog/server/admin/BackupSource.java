@@ -40,6 +40,8 @@ public final class BackupSource implements AdminHandler {
     public static final String BEGIN_AND_REDACT = PREFIX + "begin-and-redact";
     /** As {@link #BEGIN_AND_REDACT}, for a caller that knows feature level 6. It belongs to that level. */
     public static final String BEGIN_AT_LEVEL_6 = PREFIX + "begin-at-level-6";
+    /** The same for feature level 7. */
+    public static final String BEGIN_AT_LEVEL_7 = PREFIX + "begin-at-level-7";
     /** As {@link #BEGIN}, after a refusal with {@link #CANNOT_WRITE}. The caller makes the checkpoint itself, from the rows. */
     public static final String BEGIN_ROWS = PREFIX + "begin-rows";
 
@@ -116,7 +118,7 @@ public final class BackupSource implements AdminHandler {
                 endIfStuck(connection);
                 tellPosition(connection, sequence);
             }
-            case BEGIN, BEGIN_AND_REDACT, BEGIN_AT_LEVEL_6, BEGIN_ROWS ->
+            case BEGIN, BEGIN_AND_REDACT, BEGIN_AT_LEVEL_6, BEGIN_AT_LEVEL_7, BEGIN_ROWS ->
                 begin(connection, sequence, argument.integer(0, Long.MAX_VALUE), admin.action());
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
@@ -124,13 +126,15 @@ public final class BackupSource implements AdminHandler {
     }
 
     /**
-     * The command of release 0.6 copies the level from the status into its backup, and its follower must read that again. So it is
+     * The command of an earlier release copies the level from the status into its backup, and its follower must read that again. So it is
      * told no level that it lacks, and the checkpoint carries the true one.
      */
     int highestLevelFor(ClientConnection connection) {
-        return backup != null && backup.owner.equals(connection) && backup.action.equals(BEGIN_AND_REDACT)
-                ? FeatureLevel.RELEASE_0_6
-                : FeatureLevel.HIGHEST;
+        return switch (backup != null && backup.owner.equals(connection) ? backup.action : "") {
+            case BEGIN_AND_REDACT -> FeatureLevel.RELEASE_0_6;
+            case BEGIN_AT_LEVEL_6 -> FeatureLevel.RELEASE_0_7;
+            default -> FeatureLevel.HIGHEST;
+        };
     }
 
     /** A lock manager that was replaced may not know it. A backup's owner asks only for a sign of life. */

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.cluster.FeatureStatus;
 import io.twinlog.node.integrity.IntegrityStatus;
+import io.twinlog.protocol.Generations;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,9 +37,11 @@ public final class Metrics {
     public static MetricSnapshots of(NodeStatus status, Iterable<MetricSnapshot> others) {
         Metrics metrics = new Metrics(status);
         metrics.addHealth();
+        metrics.addSite();
         metrics.addIntegrity();
         metrics.addSeats();
         metrics.addMemory();
+        metrics.addDisk();
         metrics.addCounts();
         metrics.addActivity();
         others.forEach(metrics.all::add);
@@ -78,8 +81,13 @@ public final class Metrics {
                         ? Double.POSITIVE_INFINITY
                         : (double) Instant.parse(expiry).getEpochSecond());
         Map<Labels, Number> backupAges = new HashMap<>(labelled("kind", status.backupAgeSeconds()));
-        List.of("full", "continuous").forEach(kind -> backupAges.putIfAbsent(Labels.of("kind", kind), Double.NaN));
-        gauges("backup_age_seconds", "How old the newest backup of each kind is; NaN if there is none", backupAges);
+        backupAges.putIfAbsent(
+                Labels.of("kind", "full"), status.backupNeeded() ? Double.POSITIVE_INFINITY : Double.NaN);
+        backupAges.putIfAbsent(Labels.of("kind", "continuous"), Double.NaN);
+        gauges(
+                "backup_age_seconds",
+                "How old the newest backup of each kind is; NaN if there is none, or infinite after a restore",
+                backupAges);
         gauge("epoch", "Rises with each reset of the memory tables", status.epoch());
         gauge(
                 "registration",
@@ -93,8 +101,23 @@ public final class Metrics {
         byLog("log_applied_index", "The last entry applied here", ClusterStatus.Log::appliedIndex);
     }
 
+    private void addSite() {
+        flag("primary", "Whether this site takes writes, and is no standby", !Generations.isStandby(status.epoch()));
+        SiteStatus site = status.site();
+        Long lagMs = site == null ? null : site.lagMs();
+        boolean isStandby = site != null && !site.role().equals(SiteStatus.PRIMARY);
+        gauge(
+                "standby_lag_seconds",
+                "How far this site is behind its primary; NaN if it is that, or infinite while it copies or is fenced",
+                lagMs != null ? lagMs / 1000.0 : isStandby ? Double.POSITIVE_INFINITY : Double.NaN);
+    }
+
     private void addIntegrity() {
         IntegrityStatus integrity = status.integrity();
+        counters(
+                "disk_comparisons",
+                "How often all disk rows of this node have been compared with a majority's",
+                Map.of(Labels.EMPTY, integrity.diskComparisons()));
         counters(
                 "checksum_comparisons",
                 "Checksums of the lock manager that this node has compared with its own",
@@ -153,6 +176,27 @@ public final class Metrics {
         gauges("table_rows", "Rows of each memory table", labelled("table", memory.rows()));
     }
 
+    private void addDisk() {
+        NodeStatus.Disk disk = status.disk();
+        Map<Labels, Long> sizes = new HashMap<>();
+        status.memory()
+                .bytesByTable()
+                .forEach((table, bytes) -> sizes.put(Labels.of("table", table, "storage", "memory"), bytes));
+        if (disk != null) {
+            disk.bytesByTable()
+                    .forEach((table, bytes) -> sizes.put(Labels.of("table", table, "storage", "disk"), bytes));
+            gauge("disk_used_bytes", "Taken by the data folder", disk.usedBytes());
+            gauge("disk_free_bytes", "Free on the data folder's disk", disk.freeBytes());
+            gauge("disk_size_bytes", "The size of the data folder's disk", disk.totalBytes());
+            HistogramSnapshot.Builder flushes = HistogramSnapshot.builder()
+                    .name(PREFIX + "disk_flush_seconds")
+                    .help("How long a synced write takes, by store");
+            disk.flushes().forEach((store, latency) -> flushes.dataPoint(histogram("store", store, latency)));
+            all.add(flushes.build());
+        }
+        gauges("table_size_bytes", "Taken by each table with its indexes", sizes);
+    }
+
     private void addCounts() {
         NodeStatus.Counts counts = status.counts();
         gauge("connections", "Clients connected to this node", counts.connections());
@@ -175,18 +219,18 @@ public final class Metrics {
         all.add(HistogramSnapshot.builder()
                 .name(PREFIX + "commit_latency_seconds")
                 .help("How long an answer waits for its commit, by the log that commits it")
-                .dataPoint(histogram("memory", activity.memoryLatency()))
-                .dataPoint(histogram("disk", activity.diskLatency()))
+                .dataPoint(histogram("log", "memory", activity.memoryLatency()))
+                .dataPoint(histogram("log", "disk", activity.diskLatency()))
                 .build());
     }
 
-    private static HistogramDataPointSnapshot histogram(String log, NodeStatus.Latency latency) {
+    private static HistogramDataPointSnapshot histogram(String label, String value, NodeStatus.Latency latency) {
         List<Double> bounds = Stream.concat(
                         latency.boundsMicros().stream().map(micros -> micros / MICROS_PER_SECOND),
                         Stream.of(Double.POSITIVE_INFINITY))
                 .toList();
         return HistogramDataPointSnapshot.builder()
-                .labels(Labels.of("log", log))
+                .labels(Labels.of(label, value))
                 .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, latency.counts()))
                 .sum(latency.sumMicros() / MICROS_PER_SECOND)
                 .build();

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * @param version the last transaction that this node has applied
  * @param clockUnconfirmed whether disk rows wait for {@code twinlog clock confirm} before they expire
  * @param credentialsUnconfirmed whether only the root token works until {@code twinlog credentials confirm}
+ * @param disk null on a read replica
  * @param certificateExpiresAt in ISO 8601; null without TLS
  * @param restartObstacle why a node that is up could not rejoin after a restart; null if nothing is known against it
  * @param troubleBySeat why a new connection to a seat fails, such as a name that does not resolve
  * @param backupAgeSeconds for {@code full} and {@code continuous}, once a backup of that kind has been taken
+ * @param backupNeeded whether the cluster was restored, and has had no backup since
+ * @param site null on a read replica
  */
 public record NodeStatus(
         String node,
@@ -51,6 +55,7 @@ public record NodeStatus(
         ClusterStatus.Log diskLog,
         ClusterStatus.Log memoryLog,
         Memory memory,
+        @Nullable Disk disk,
         Counts counts,
         Activity activity,
         IntegrityStatus integrity,
@@ -59,7 +64,9 @@ public record NodeStatus(
         @Nullable String certificateExpiresAt,
         @Nullable String restartObstacle,
         Map<String, String> troubleBySeat,
-        Map<String, Long> backupAgeSeconds) {
+        Map<String, Long> backupAgeSeconds,
+        boolean backupNeeded,
+        @Nullable SiteStatus site) {
 
     public record LockManager(String node, String address, long registration) {}
 
@@ -79,7 +86,26 @@ public record NodeStatus(
             long heapBytes,
             long historyBytes,
             Map<String, HeapBudget.Use> callers,
-            Map<String, Long> rows) {}
+            Map<String, Long> rows,
+            Map<String, Long> bytesByTable) {
+        /** Release 0.7 tells no bytes. */
+        public Memory {
+            bytesByTable = Objects.requireNonNullElse(bytesByTable, Map.of());
+        }
+    }
+
+    /**
+     * A few seconds old.
+     *
+     * @param usedBytes by the data folder
+     * @param flushes the synced writes of the stores {@code log} and {@code tables}, since the process started
+     */
+    public record Disk(
+            long usedBytes,
+            long freeBytes,
+            long totalBytes,
+            Map<String, Long> bytesByTable,
+            Map<String, Latency> flushes) {}
 
     public record Counts(int connections, int sessions, int locks, int waiting, long leases, int watches) {}
 
@@ -108,7 +134,8 @@ public record NodeStatus(
      *
      * @param credentials null on a node that asks for none
      */
-    public static NodeStatus of(Node node, SecurityStatus security, @Nullable CredentialReader credentials) {
+    public static NodeStatus of(
+            Node node, SecurityStatus security, @Nullable CredentialReader credentials, @Nullable Disk disk) {
         ClusterStatus cluster = node.cluster().status();
         EngineStatus engine = node.engine().status();
         LockManager manager = lockManager(node, cluster, engine);
@@ -126,6 +153,7 @@ public record NodeStatus(
         }
         String restartObstacle = security.restartObstacle(cluster.seats());
         LinkStatus links = cluster.links();
+        Map<String, Long> backupAges = backupAges(node.disk().changeLog().backups());
         Runtime jvm = Runtime.getRuntime();
         return new NodeStatus(
                 cluster.node(),
@@ -154,7 +182,9 @@ public record NodeStatus(
                         jvm.totalMemory() - jvm.freeMemory(),
                         engine.historyBytes(),
                         engine.callers(),
-                        engine.memoryRows()),
+                        engine.memoryRows(),
+                        engine.memoryBytes()),
+                disk,
                 new Counts(
                         engine.connections(),
                         engine.sessions(),
@@ -169,7 +199,14 @@ public record NodeStatus(
                 security.expires() == null ? null : security.expires().toString(),
                 restartObstacle.isEmpty() ? null : restartObstacle,
                 security.troubleBySeat(),
-                backupAges(node.disk().changeLog().backups()));
+                backupAges,
+                serving && backupAges.isEmpty() && node.cluster().wasRestored(),
+                node.disk().isLoaded() ? site(node) : null);
+    }
+
+    private static SiteStatus site(Node node) {
+        return SiteStatus.of(
+                node.disk().site(node.cluster().clusterId()), node.disk().epoch(), System.currentTimeMillis());
     }
 
     NodeStatus withLevelAtMost(int level) {
@@ -194,6 +231,7 @@ public record NodeStatus(
                 diskLog,
                 memoryLog,
                 memory,
+                disk,
                 counts,
                 activity,
                 integrity,
@@ -202,7 +240,9 @@ public record NodeStatus(
                 certificateExpiresAt,
                 restartObstacle,
                 troubleBySeat,
-                backupAgeSeconds);
+                backupAgeSeconds,
+                backupNeeded,
+                site);
     }
 
     private static Map<String, Long> backupAges(BackupProgress backups) {
@@ -247,7 +287,7 @@ public record NodeStatus(
                 latency(totals.diskLatency()));
     }
 
-    private static Latency latency(LatencyHistogram.Totals totals) {
+    static Latency latency(LatencyHistogram.Totals totals) {
         return new Latency(LATENCY_BOUNDS, totals.counts(), totals.sumMicros());
     }
 

@@ -5,7 +5,6 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.cluster.ClusterStatus.SeatStatus;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.integrity.VerifyReport;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
@@ -16,7 +15,6 @@ import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +31,7 @@ public final class Operator {
     private static final Duration DECLARATION_TIMEOUT = Duration.ofMinutes(1);
 
     private static final int MOST_REPEATS = 5;
+    private static final long LINKS_FOLLOWER_ID = 1L << 30;
 
     private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -58,7 +57,7 @@ public final class Operator {
         return askLockManager(AdminActions.LEASES, Leases.class);
     }
 
-    /** Compares the contents of all nodes, for as long as that takes. After a failover it begins again. */
+    /** Compares the contents of all nodes, for as long as that takes. After a failover, or if a node was catching up, it begins again. */
     public CompletableFuture<VerifyReport> verify() {
         return verify(AdminActions.VERIFY, "{}", 0);
     }
@@ -136,6 +135,11 @@ public final class Operator {
                                 age.toMillis()));
     }
 
+    /** Lists a standby's link among the site's continuous backups, for what that keeps of dropped tables. It sets no backup's age. */
+    public static CompletableFuture<AdminActions.Reported> keepChangesAfter(Twinlog site, Version version) {
+        return new Operator(site).reportContinuousBackup(LINKS_FOLLOWER_ID, version, null);
+    }
+
     public CompletableFuture<AdminActions.DiskClock> diskClock() {
         return askLockManager(AdminActions.BACKUP_CLOCK, AdminActions.DiskClock.class);
     }
@@ -155,6 +159,11 @@ public final class Operator {
         return ask(client.withTimeout(DECLARATION_TIMEOUT), AdminActions.DECLARE_LOST, json, Ordered.class);
     }
 
+    /** Chooses the asked node's side of a fork. */
+    public CompletableFuture<Ordered> prevail() {
+        return ask(client, AdminActions.PREVAIL, "{}", Ordered.class);
+    }
+
     /** Takes {@code {"seats": [{"name": ..., "address": ...}, ...]}}. */
     public CompletableFuture<Ordered> changeSeats(String json) {
         return ask(client.withTimeout(ORDER_TIMEOUT), AdminActions.CHANGE_SEATS, json, Ordered.class);
@@ -169,10 +178,7 @@ public final class Operator {
     public CompletableFuture<Ordered> editSeats(
             NodeStatus seen, List<String> gone, Collection<Seat> seats, List<String> staying) {
         List<String> from = seen.seats().stream().map(SeatStatus::name).toList();
-        Map<String, Object> edit = new HashMap<>(Map.of("from", from, "gone", gone, "seats", seats));
-        if (seen.features().level() >= FeatureLevel.RELEASE_0_6) {
-            edit.put("staying", staying);
-        }
+        Map<String, Object> edit = Map.of("from", from, "gone", gone, "seats", seats, "staying", staying);
         String json = Json.text(Records.json(edit));
         NodeStatus.LockManager manager = seen.lockManager();
         Twinlog asked = gone.isEmpty() || manager == null ? client : client.onNode(manager.address());

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis that moment or an earlier one, by the clock that expires rows
  * @param isContinued whether a later file has been begun, from its end or after a gap
  * @param recentLengths those that it had in the last seconds, the latest first
- * @param lostFulls the {@linkplain FullsAhead#marks marks} of the full backups that the cluster was found to be behind
  */
 record ChangeFile(
         Path path,
@@ -48,8 +47,7 @@ record ChangeFile(
         long expiryMillis,
         boolean isContinued,
         CommitTimes times,
-        List<Long> recentLengths,
-        List<Integer> lostFulls) {
+        List<Long> recentLengths) {
     /** It lies within one sector, which a disk writes whole or not at all. */
     static final int HEADER_BYTES = 256;
 
@@ -116,8 +114,7 @@ record ChangeFile(
                     0,
                     isContinued,
                     seen,
-                    List.of(),
-                    lostFulls);
+                    List.of());
         }
     }
 
@@ -134,42 +131,14 @@ record ChangeFile(
 
     ChangeFile continued() {
         return new ChangeFile(
-                path,
-                clusterId,
-                start,
-                end,
-                length,
-                through,
-                throughMillis,
-                expiryMillis,
-                true,
-                times,
-                recentLengths,
-                lostFulls);
-    }
-
-    ChangeFile withLostFulls(List<Integer> marks) {
-        return new ChangeFile(
-                path,
-                clusterId,
-                start,
-                end,
-                length,
-                through,
-                throughMillis,
-                expiryMillis,
-                isContinued,
-                times,
-                recentLengths,
-                marks);
+                path, clusterId, start, end, length, through, throughMillis, expiryMillis, true, times, recentLengths);
     }
 
     ByteBuffer encodeHeader() {
         ByteSink out = new ByteSink(HEADER_BYTES).writeRaw(FIRST_LINE).writeLong(clusterId);
         through.write(end.write(start.write(out)).writeVarLong(length));
         times.write(out.writeVarLong(throughMillis).writeVarLong(expiryMillis).writeBoolean(isContinued))
-                .writeList(recentLengths, (earlier, to) -> to.writeVarLong(length - earlier))
-                .writeList(lostFulls, (mark, to) -> to.writeInt(mark));
+                .writeList(recentLengths, (earlier, to) -> to.writeVarLong(length - earlier));
         byte[] header = Arrays.copyOf(out.toByteArray(), HEADER_BYTES);
         return ByteBuffer.wrap(header).putInt(CHECKED_BYTES, LoggedCommit.checksum(header, 0, CHECKED_BYTES));
     }
@@ -218,8 +187,7 @@ record ChangeFile(
                 in.readVarLong(),
                 in.readBoolean(),
                 CommitTimes.read(in),
-                in.readList(from -> length - from.readVarLong()),
-                in.readList(ByteSource::readInt));
+                in.readList(from -> length - from.readVarLong()));
     }
 
     /** Gives a file's commits in order, each only once it has been checked. */
@@ -260,7 +228,7 @@ record ChangeFile(
             byte[] bytes = new byte[length];
             in.readFully(bytes);
             ByteSource source = new ByteSource(bytes);
-            RedoRecord record = RedoRecord.read(source);
+            RedoRecord record = RedoRecord.read(source).readCredential(source);
             if (source.hasRemaining() || !record.commit().follows(position)) {
                 throw new MalformedException("a commit fails its checksum");
             }

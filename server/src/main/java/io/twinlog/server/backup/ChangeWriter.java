@@ -16,10 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a cluster's commits to the {@link ChangeFile}s of a folder, which it locks. A crash loses only the append in progress. */
@@ -36,7 +34,6 @@ public final class ChangeWriter implements AutoCloseable {
     private final long fileBytes;
     private final FolderLock lock;
     private final Deque<Growth> growths = new ArrayDeque<>();
-    private final Set<RestorePlan.Full> passedFulls = new HashSet<>();
     private @Nullable ChangeFile last;
     /** It outlasts the files, so that a copy of the folder does not get two of one name. */
     private int highestNumber;
@@ -100,9 +97,6 @@ public final class ChangeWriter implements AutoCloseable {
     /** Goes on in a new file, from the {@link #end} or from the position of a new full backup. */
     public void restartAt(ChangePosition start) throws IOException {
         boolean goesOn = start.equals(end());
-        if (!goesOn) {
-            passedFulls.clear();
-        }
         ChangeFile before = last;
         ChangeFile same = goesOn ? before : null;
         Path path = ChangeFile.pathOf(folder, highestNumber + 1);
@@ -119,8 +113,7 @@ public final class ChangeWriter implements AutoCloseable {
                 same == null ? 0 : same.expiryMillis(),
                 false,
                 CommitTimes.noneAfter(latestBefore),
-                List.of(),
-                before == null ? List.of() : before.lostFulls());
+                List.of());
         Path draft = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
         write(draft, 0, next.encodeHeader());
         if (Folders.exists(path)) {
@@ -162,7 +155,9 @@ public final class ChangeWriter implements AutoCloseable {
         ChangePosition end = file.end();
         for (RedoRecord record : page.records()) {
             int start = out.writeInt(0).size();
-            out.setInt(start - Integer.BYTES, record.write(out).size() - start);
+            out.setInt(
+                    start - Integer.BYTES,
+                    record.writeCredential(record.write(out)).size() - start);
             end = record.commit().position();
             times = times.with(end.timeMillis());
         }
@@ -186,8 +181,7 @@ public final class ChangeWriter implements AutoCloseable {
                 expiryMillis,
                 false,
                 times,
-                recentLengths(),
-                file.lostFulls());
+                recentLengths());
         last = grown;
         write(file.path(), 0, grown.encodeHeader());
         if (length >= fileBytes) {
@@ -197,16 +191,9 @@ public final class ChangeWriter implements AutoCloseable {
 
     /** Takes the full backups that were in the folder before the cluster was asked for the commits that are now saved. */
     void noteCaughtUpSince(List<RestorePlan.Full> fulls) throws IOException {
-        passedFulls.retainAll(Set.copyOf(fulls));
-        List<RestorePlan.Full> others =
-                fulls.stream().filter(full -> !passedFulls.contains(full)).toList();
-        List<Stretch> stretches = others.isEmpty() ? List.of() : Stretch.allOf(ChangeFile.allIn(folder));
-        FullsAhead lost = FullsAhead.of(stretches.isEmpty() ? List.of() : others, stretches);
-        passedFulls.addAll(others);
-        lost.fulls().forEach(passedFulls::remove);
-        if (last != null && !last.lostFulls().equals(lost.marks())) {
-            last = last.withLostFulls(lost.marks());
-            write(last.path(), 0, last.encodeHeader());
+        SeenFulls seen = SeenFulls.of(fulls);
+        if (last != null && !seen.equals(SeenFulls.beside(last))) {
+            seen.writeBeside(last);
         }
     }
 

@@ -59,7 +59,7 @@ public final class FolderAudit {
             List<RestorePlan.Full> fulls = RestorePlan.Full.allIn(folder);
             RestorePlan.checkBelongTogether(fulls, ChangeFile.allIn(folder));
             allFilesBelong = true;
-            BackupFile.check(RestorePlan.of(folder, fulls, RestorePoint.LATEST).fullBackup());
+            BackupFile.check(RestorePlan.toEndOfChanges(folder, fulls).fullBackup());
             return Optional.empty();
         } catch (IOException refusal) {
             return Optional.of(new Fault(String.valueOf(refusal.getMessage()), allFilesBelong));

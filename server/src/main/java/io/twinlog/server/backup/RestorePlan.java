@@ -71,12 +71,12 @@ public final class RestorePlan implements RestoreSource {
 
     static RestorePlan of(Path folder, List<Full> fulls, RestorePoint point) throws IOException {
         Timeline timeline = new Timeline(Stretch.allOf(filesFor(folder, fulls)));
-        Place end = timeline.find(point);
-        List<Full> oldestFirst =
-                fulls.stream().sorted(Comparator.comparing(Full::version)).toList();
-        return point.equals(RestorePoint.LATEST)
-                ? latest(oldestFirst, timeline, end)
-                : choose(oldestFirst, timeline, end, point);
+        return point.equals(RestorePoint.LATEST) ? latest(fulls, timeline) : choose(fulls, timeline, point);
+    }
+
+    /** For a running follower, which is about to see any full backup that has just come. */
+    static RestorePlan toEndOfChanges(Path folder, List<Full> fulls) throws IOException {
+        return choose(fulls, new Timeline(Stretch.allOf(filesFor(folder, fulls))), RestorePoint.LATEST);
     }
 
     private static List<ChangeFile> filesFor(Path folder, List<Full> fulls) throws IOException {
@@ -111,49 +111,42 @@ public final class RestorePlan implements RestoreSource {
         }
     }
 
-    /** The end of the changes, or a full backup that was taken while the follower was stopped or behind. */
-    private static RestorePlan latest(List<Full> oldestFirst, Timeline timeline, Place end) throws IOException {
-        ChangeFile last = end.stretch().last();
-        FullsAhead ahead = FullsAhead.of(oldestFirst, timeline.stretches());
-        List<Full> newer = ahead.since(last.lostFulls())
-                .orElseThrow(() -> mayDiffer(ahead.fulls().getLast(), last));
-        for (Full full : newer.reversed()) {
-            if (!isDatedTooEarly(full, last, newer)) {
-                RestorePlan upToTheEnd = new RestorePlan(full, end, RestorePoint.LATEST);
-                if (full.version().compareTo(last.end().version()) > 0) {
-                    return new RestorePlan(
-                            full, new Place(end.stretch(), full.position.settled()), RestorePoint.LATEST);
-                } else if (upToTheEnd.walk(_ -> {}, _ -> {}) == Fit.IS_PAST_IT) {
-                    return upToTheEnd;
-                }
-            } else if (timeline.stretches().size() == 1
-                    || last.start().timeMillis() >= last.times().latestBefore()) {
-                // Otherwise the disks went back, and it has commits of the lost history that the follower never got.
-                throw mayDiffer(full, last);
-            }
+    /**
+     * The end of the changes, unless a full backup has other commits and may be newer. If the disks went back, either may be of
+     * the history that was lost, and neither versions nor clocks can tell which.
+     */
+    private static RestorePlan latest(List<Full> fulls, Timeline timeline) throws IOException {
+        ChangeFile last = timeline.find(RestorePoint.LATEST).stretch().last();
+        SeenFulls seen = SeenFulls.beside(last);
+        Optional<Full> rival = fulls.stream()
+                .filter(full -> !seen.contains(full) && !timeline.hasAllOf(full.position))
+                .max(Comparator.comparing(Full::version));
+        if (rival.isPresent() && rival.get().version().compareTo(last.end().version()) >= 0) {
+            throw mayDiffer(rival.get(), last);
         }
-        return choose(oldestFirst, timeline, end, RestorePoint.LATEST);
-    }
-
-    /** Where no follower has marked the lost ones, only the clocks tell. */
-    private static boolean isDatedTooEarly(Full full, ChangeFile last, List<Full> newer) {
-        long millis = full.position.settled().timeMillis();
-        return full.version().compareTo(last.end().version()) > 0
-                && (full.version().compareTo(last.through()) <= 0
-                        || millis < Math.max(last.end().timeMillis(), last.throughMillis() - TimeSearch.SKEW_MILLIS)
-                        || newer.stream()
-                                .anyMatch(other -> other.version().compareTo(full.version()) < 0
-                                        && millis < other.position.settled().timeMillis() - TimeSearch.SKEW_MILLIS));
+        // If files are missing or damaged, that is the likelier cause, and the better refusal.
+        RestorePlan plan = choose(fulls, timeline, RestorePoint.LATEST);
+        if (rival.isPresent()) {
+            throw mayDiffer(rival.get(), last);
+        }
+        return plan;
     }
 
     private static IOException mayDiffer(Full full, ChangeFile last) {
-        return new IOException(
-                "%s and %s may be of different histories. Restore the first by itself, or the folder until %s"
-                        .formatted(full.path, last.path(), last.end().version()));
+        return new IOException("""
+                %1$s has commits that the files of changes lack, so they may be of different histories. \
+                For the full backup, which ends at %2$s, give --from %1$s. \
+                For the changes, which end at %3$s, add --until %4$s, or take the full backup out of the folder""".formatted(
+                full.path,
+                Timeline.describe(full.version(), full.position.settled().timeMillis()),
+                Timeline.describe(last.end().version(), last.end().timeMillis()),
+                last.end().version()));
     }
 
-    private static RestorePlan choose(List<Full> oldestFirst, Timeline timeline, Place end, RestorePoint point)
-            throws IOException {
+    private static RestorePlan choose(List<Full> fulls, Timeline timeline, RestorePoint point) throws IOException {
+        Place end = timeline.find(point);
+        List<Full> oldestFirst =
+                fulls.stream().sorted(Comparator.comparing(Full::version)).toList();
         List<Full> inStretch = oldestFirst.stream()
                 .filter(full -> end.stretch().covers(full.version()))
                 .toList();
@@ -263,13 +256,21 @@ public final class RestorePlan implements RestoreSource {
         return held.size() == full.position.unsettledCommits() ? held : List.of();
     }
 
-    /** Whether histories part within the commits that the full backup only counts, and the follower did not begin this one from it. */
+    /**
+     * For the commits that a full backup only counts. Histories part at a reset, so nothing shows which it has after one. Nor is
+     * it trusted where the folder's histories part, unless the follower began this one from it.
+     */
     private boolean mayBeOfAnother(Timeline timeline) throws IOException {
         BackupPosition position = full.position;
-        if (position.namesItsUnsettled() || stretch.start().equals(position.settled())) {
+        if (position.namesItsUnsettled()) {
             return false;
         }
         Optional<ChangePosition> own = stretch.placeAfter(position.settled(), position.unsettledCommits());
+        if (own.isPresent() && own.get().version().epoch() != full.version().epoch()) {
+            return true;
+        } else if (stretch.start().equals(position.settled())) {
+            return false;
+        }
         for (Stretch other : timeline.stretches()) {
             if (other.contains(position.settled())
                     && !other.placeAfter(position.settled(), position.unsettledCommits())
@@ -307,6 +308,7 @@ public final class RestorePlan implements RestoreSource {
     }
 
     private IOException ofAnotherHistory() {
-        return new IOException(full.path + " and " + stretch.last().path() + " are of different histories");
+        return new IOException("%s and %s %s of different histories. The first can be restored by itself"
+                .formatted(full.path, stretch.last().path(), full.position.namesItsUnsettled() ? "are" : "may be"));
     }
 }

@@ -46,26 +46,18 @@ record Stretch(List<ChangeFile> files) {
         return new Cursor(files.subList(first, files.size()));
     }
 
-    /** Whether the full backup has more commits, if it is of the same history. */
-    boolean endsBefore(BackupPosition full) throws IOException {
-        Version settled = full.settled().version();
-        if (settled.compareTo(last().end().version()) > 0) {
-            return true;
+    boolean hasAllOf(BackupPosition full) throws IOException {
+        if (!covers(full.settled().version())) {
+            return false;
         }
-        int missing = settled.compareTo(start().version()) < 0 ? 0 : full.unsettledCommits();
-        for (ChangeFile file : files.reversed()) {
-            if (missing > 0 && file.end().version().compareTo(settled) > 0) {
-                try (ChangeFile.Reader reader = new ChangeFile.Reader(file)) {
-                    while (missing > 0 && reader.next() != null) {
-                        missing -= reader.position().version().compareTo(settled) > 0 ? 1 : 0;
-                    }
-                } catch (IOException damage) {
-                    // A restore that needs this file is refused when it reads it.
-                    return false;
-                }
+        try (Cursor cursor = readFromBefore(full.settled().version())) {
+            boolean isThere = cursor.skipTo(full.settled());
+            for (int number = 0; isThere && number < full.unsettledCommits(); number++) {
+                RedoRecord next = cursor.next();
+                isThere = next != null && full.mayHold(number, next.commit());
             }
+            return isThere;
         }
-        return missing > 0;
     }
 
     boolean contains(ChangePosition position) throws IOException {

@@ -1,6 +1,7 @@
 package io.twinlog.server.backup;
 
 import io.twinlog.protocol.Version;
+import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoRecord;
 import java.io.IOException;
@@ -22,6 +23,17 @@ record Timeline(List<Stretch> stretches) {
             return new Place(last, last.last().end());
         }
         return point.isTime() ? findTime(point) : findVersion(point);
+    }
+
+    /** Whether some stretch has every commit of the full backup. One in a damaged file does not count. */
+    boolean hasAllOf(BackupPosition full) {
+        return stretches.reversed().stream().anyMatch(stretch -> {
+            try {
+                return stretch.hasAllOf(full);
+            } catch (IOException damage) {
+                return false;
+            }
+        });
     }
 
     private Place findTime(RestorePoint time) throws IOException {

@@ -91,6 +91,11 @@ final class SessionLink extends BatchingLink {
         }
 
         @Override
+        public String address() {
+            return "(in the node)";
+        }
+
+        @Override
         public void write(byte[] bytes, int offset, int length) {
             written.add(Arrays.copyOfRange(bytes, offset, offset + length));
             undeliveredBytes.addAndGet(length);

@@ -23,7 +23,7 @@ public final class WatchQuota implements ChangeQuota {
     public boolean hasRoom(long held, long bytes) {
         long capacity = pool.capacityBytes();
         return held == 0
-                ? MemoryPool.admits(0, bytes, pool.usedBytes(), capacity)
+                ? pool.noteOutcome(MemoryPool.admits(0, bytes, pool.usedBytes(), capacity))
                 : held + bytes <= capacity / 8 && pool.usedBytes() + bytes <= capacity / 4;
     }
 

@@ -134,7 +134,10 @@ public final class TwinlogServer implements AutoCloseable {
             neighbours.enter();
             started.complete(server);
             if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
-                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(StartupWarmup::warmUp);
+                Thread.ofPlatform()
+                        .name("twinlog-rehearsal")
+                        .daemon()
+                        .start(() -> StartupWarmup.warmUp(server.background()));
             }
             if (exitRequest.awaitWhetherPlanned()) {
                 closeClients();

@@ -48,7 +48,7 @@ final class AnswerRoom implements ResultRoom {
                 waiting.remove(room);
                 room.hold(room.heldBytes + more);
             }
-            return fits;
+            return pool.noteOutcome(fits);
         }
 
         private synchronized void forget(AnswerRoom room) {

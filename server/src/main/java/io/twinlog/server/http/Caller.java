@@ -3,6 +3,7 @@ package io.twinlog.server.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.twinlog.client.Twinlog;
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.program.Program;
 import io.twinlog.server.json.Deadline;
 import java.util.function.BooleanSupplier;
@@ -60,17 +61,30 @@ final class Caller {
 
     /** The client for a request that may name its own timeout. */
     Twinlog untimedClient() {
+        return gateway().client.onlyWhile(waits);
+    }
+
+    Access access() {
+        return gateway().access();
+    }
+
+    /** The same if the request has used a client, and otherwise empty. */
+    String nameIfKnown() {
+        return gateway == null ? "" : gateway.access().principal();
+    }
+
+    private Gateways.Gateway gateway() {
         if (gateway == null) {
             gateway = gateways.enter(token);
         }
-        return gateway.client.onlyWhile(waits);
+        return gateway;
     }
 
     /** The same for a transaction that may write, and so must have room for its answer first. */
     Twinlog untimedWriter(@Nullable Program program) {
         releaseRoom();
         room = gateways.newAnswerRoom(program);
-        return room == null ? untimedClient() : untimedClient().within(room);
+        return untimedClient().within(room);
     }
 
     /** Null unless a write has taken room for its answer. */

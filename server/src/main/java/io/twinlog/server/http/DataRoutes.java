@@ -1,23 +1,30 @@
 package io.twinlog.server.http;
 
+import io.twinlog.client.Columns;
 import io.twinlog.client.KeyedCall;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.JsonTransactions;
 import io.twinlog.server.json.ResultWriter;
 import io.twinlog.server.json.SchemaJson;
 import io.twinlog.server.json.Templates;
+import io.twinlog.server.json.ValueJson;
 import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes for tables, transactions, leases and watches. */
 final class DataRoutes {
@@ -59,7 +66,18 @@ final class DataRoutes {
                 "DELETE",
                 "/v1/leases/{lease}",
                 (db, call) -> done(db.leases().endAsync(lease(call))));
-        router.add("GET", "/v1/watch", this::watch, "table", "tables", "after", "prefix");
+        router.add(
+                "GET",
+                "/v1/watch",
+                this::watch,
+                "table",
+                "tables",
+                "after",
+                "prefix",
+                "startsWith",
+                "matchesFilter",
+                "matchesTopic",
+                "present");
     }
 
     private static void add(Router router, String method, String path, Write write) {
@@ -128,20 +146,53 @@ final class DataRoutes {
         Twinlog client = client(call);
         String table = call.parameter("table");
         String prefix = call.parameter("prefix");
-        Version after =
-                Optional.ofNullable(call.parameter("after")).map(Version::parse).orElse(null);
+        Version after = Optional.ofNullable(call.parameter("after"))
+                .map(Version::parseCursor)
+                .orElse(null);
         String tables = call.parameter("tables");
+        boolean selects = Stream.of("startsWith", "matchesFilter", "matchesTopic", "present")
+                .anyMatch(name -> call.parameter(name) != null);
         if (tables != null && (table != null || prefix != null)) {
             throw ErrorCode.BAD_REQUEST.failure("a watch of several tables takes neither table nor prefix");
+        } else if (tables != null && selects) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "a watch of several tables takes all of their changes, and no present rows");
         } else if (tables != null) {
             return WatchLines.open(client, List.of(tables.split(",", -1)), after)
                     .thenApply(HttpAnswer.Lines::new);
         }
         if (table == null) {
             throw ErrorCode.BAD_REQUEST.failure("name the table to watch: /v1/watch?table=NAME");
+        } else if (selects) {
+            return client.tables()
+                    .schemaAsync()
+                    .thenCompose(schema -> watchChosen(call, schema.table(table), after))
+                    .thenApply(HttpAnswer.Lines::new);
         }
         return WatchLines.open(client, table, prefix == null ? null : Json.parse(prefix), after)
                 .thenApply(HttpAnswer.Lines::new);
+    }
+
+    private static CompletableFuture<WatchLines> watchChosen(HttpCall call, Table table, @Nullable Version after) {
+        Function<String, Columns> given = name -> {
+            String object = call.parameter(name);
+            if (object != null && !object.strip().startsWith("{")) {
+                throw ErrorCode.BAD_REQUEST.failure("%s is a JSON object of columns, such as {\"%s\": ...}, not %s"
+                        .formatted(name, table.columnAt(0).name(), Failure.quote(object)));
+            }
+            return object == null ? Columns.NONE : ValueJson.toColumns(Json.parse(object), table);
+        };
+        Scan rows = Scan.of(table.name())
+                .prefix(given.apply("prefix"))
+                .startsWith(given.apply("startsWith"))
+                .matchesFilter(given.apply("matchesFilter"))
+                .matchesTopic(given.apply("matchesTopic"));
+        String present = call.parameter("present");
+        return WatchLines.open(
+                client(call),
+                rows,
+                after,
+                present != null && Json.parse(present).bool());
     }
 
     private static LeaseId lease(HttpCall call) {

@@ -5,7 +5,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.internal.Holdings;
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.program.Program;
 import java.time.Duration;
@@ -40,6 +39,10 @@ final class Gateways {
             this.client = client;
         }
 
+        Access access() {
+            return access;
+        }
+
         void leave() {
             if (--requests == 0 && superseded.contains(this)) {
                 close(this);
@@ -68,10 +71,8 @@ final class Gateways {
         this.needsCredentials = node.authenticator() != Authenticator.OPEN;
     }
 
-    /** Null below feature level 6, where the lock manager may not know how to keep to it. */
-    @Nullable
     AnswerRoom newAnswerRoom(@Nullable Program program) {
-        return node.workerGroup().featureLevel() >= FeatureLevel.RELEASE_0_7 ? new AnswerRoom(answers, program) : null;
+        return new AnswerRoom(answers, program);
     }
 
     Authenticator authenticator() {

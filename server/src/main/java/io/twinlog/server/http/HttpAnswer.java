@@ -32,6 +32,11 @@ sealed interface HttpAnswer {
             this(status, headers, body, 0, null);
         }
 
+        /** Whether it has the results of a transaction that only reads, which can be got again. */
+        boolean isOfRead() {
+            return heldBytes > 0 && wrote == null;
+        }
+
         Whole withHeader(String name, String value) {
             Map<String, String> more = new HashMap<>(headers);
             more.put(name, value);

@@ -45,7 +45,7 @@ record HttpCall(List<String> variables, Map<String, List<String>> query, Content
                 .writeString(head.method() + " " + head.uri())
                 .writeRaw(content.body)
                 .toByteArray();
-        // A node of 0.4.0 knows a key only as it came, so it is filed that way.
+        // A key is filed as it came, and found in either spelling.
         String given = keys.getFirst();
         String key = unquoted(given);
         String other = key.equals(given) ? quoted(key) : key;

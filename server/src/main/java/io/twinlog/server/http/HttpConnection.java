@@ -6,6 +6,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.activity.HttpClients;
 import io.twinlog.server.http.RequestCollector.Arrival;
 import io.twinlog.server.http.RequestCollector.Complete;
 import io.twinlog.server.http.RequestCollector.Refused;
@@ -33,7 +35,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
     }
 
     /** What it works with. Each is this connection's own. */
-    record Parts(HalfClose halfClose, RequestDecoder decoder, Allowance room, AnswerWriter writer) {}
+    record Parts(
+            HalfClose halfClose,
+            RequestDecoder decoder,
+            Allowance room,
+            AnswerWriter writer,
+            HttpClients.Entry listed) {}
 
     private final Channel channel;
     private final Parts parts;
@@ -71,19 +78,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
         stage = Stage.RUNNING;
         owesAnswer = true;
         dispatcher.countUnanswered(1);
+        dispatch(request);
+    }
+
+    private void dispatch(Complete request) {
         Caller caller = new Caller(gateways, request.head(), request.arrivedNanos(), channel::isActive);
         CompletableFuture<HttpAnswer> coming = dispatcher.dispatch(request, caller);
-        HttpRequest head = request.head();
+        parts.listed.onRequest(caller.nameIfKnown(), request.arrivedNanos());
         var _ = coming.thenAccept(answer -> {
             if (channel.eventLoop().inEventLoop()) {
-                finish(head, answer, caller);
+                finish(request, answer, caller);
             } else {
-                channel.eventLoop().execute(() -> finish(head, answer, caller));
+                channel.eventLoop().execute(() -> finish(request, answer, caller));
             }
         });
     }
 
-    private void finish(HttpRequest head, HttpAnswer answer, Caller caller) {
+    private void finish(Complete request, HttpAnswer answer, Caller caller) {
         AnswerRoom room = caller.room();
         if (room != null
                 && !room.coversWriting()
@@ -91,16 +102,33 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
                 && answer instanceof HttpAnswer.Whole whole
                 && parts.writer.shouldWait(whole)) {
             // The request keeps its own room meanwhile, which holds further ones back.
-            var _ = channel.eventLoop()
-                    .schedule(() -> finish(head, answer, caller), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            later(() -> finish(request, answer, caller));
+            return;
+        } else if (needsRoomOfSlowReaders(answer)) {
+            // Nothing counts its results, so they are not kept while that room comes free.
+            var _ = dispatcher.slowReaders.close();
+            caller.leave();
+            later(() -> dispatch(request));
             return;
         }
         parts.room.release();
-        answer(head, answer, true, room != null, caller::leave);
+        answer(request.head(), answer, true, room != null, caller::leave);
         caller.releaseRoom();
         if (stage == Stage.WATCHING || !channel.isActive()) {
             onAnswered();
         }
+    }
+
+    private boolean needsRoomOfSlowReaders(HttpAnswer answer) {
+        return answer instanceof HttpAnswer.Whole whole
+                && whole.isOfRead()
+                && !dispatcher.slowReaders.isEmpty()
+                && channel.isActive()
+                && parts.writer.shouldWait(whole);
+    }
+
+    private void later(Runnable step) {
+        var _ = channel.eventLoop().schedule(step, RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void onAnswered() {
@@ -115,6 +143,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
             switch (answer) {
                 case HttpAnswer.Whole whole -> {
                     stage = Stage.ANSWERING;
+                    if (whole.status() == ErrorCode.UNAUTHENTICATED.httpStatus()
+                            && !Caller.token(head).isEmpty()) {
+                        parts.listed.onBadToken();
+                    }
                     onEnded.run();
                     boolean keepAlive =
                             reusable && HttpUtil.isKeepAlive(head) && !dispatcher.drain.closesAfter(head.uri());

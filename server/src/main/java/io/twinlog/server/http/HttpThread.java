@@ -6,7 +6,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
+import io.twinlog.server.activity.HttpClients;
 import io.twinlog.server.transport.ReadSizes;
+import io.twinlog.server.transport.Sockets;
 import io.twinlog.transactions.admission.Allowance;
 import io.twinlog.transactions.admission.HeapBudget;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +16,12 @@ import java.util.concurrent.TimeUnit;
 /** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */
 final class HttpThread {
     /** What all of a node's HTTP threads share. */
-    record Shared(HeapBudget.Http budget, BrowserGuard guard, ConnectionLimit places, RequestDispatcher dispatcher) {}
+    record Shared(
+            HeapBudget.Http budget,
+            BrowserGuard guard,
+            ConnectionLimit places,
+            RequestDispatcher dispatcher,
+            HttpClients clients) {}
 
     private final EventLoop thread;
     private final Shared shared;
@@ -25,7 +32,7 @@ final class HttpThread {
         this.thread = thread;
         this.shared = shared;
         this.gateways = gateways;
-        this.stalled = new StalledConnections(shared.budget);
+        this.stalled = new StalledConnections(shared.budget, shared.dispatcher.slowReaders);
         var _ = thread.scheduleWithFixedDelay(
                 this::tidy, StalledConnections.LOOK_MILLIS, StalledConnections.LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -36,6 +43,7 @@ final class HttpThread {
     }
 
     void serve(Channel channel) {
+        Sockets.limitUnsent(channel);
         HeapBudget.Http budget = shared.budget;
         HalfClose halfClose = new HalfClose();
         RequestDecoder decoder = new RequestDecoder(budget.bodies());
@@ -45,7 +53,8 @@ final class HttpThread {
         Allowance room = new Allowance(budget.bodies(), budget.largeBody());
         RequestCollector collector = new RequestCollector(decoder, room, this::checkHead);
         AnswerWriter writer = new AnswerWriter(channel, budget.results(), shared.dispatcher::explain);
-        HttpConnection.Parts parts = new HttpConnection.Parts(halfClose, decoder, room, writer);
+        HttpConnection.Parts parts =
+                new HttpConnection.Parts(halfClose, decoder, room, writer, shared.clients.add(channel));
         channel.pipeline()
                 .addLast(halfClose, decoder, new HttpResponseEncoder(), shared.places.watcherOf(channel))
                 .addLast(new TokenGate(decoder, gateways.authenticator()), collector)

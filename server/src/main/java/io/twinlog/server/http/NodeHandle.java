@@ -4,8 +4,10 @@ import io.netty.handler.ssl.SslContext;
 import io.twinlog.node.Node;
 import io.twinlog.node.sessions.WorkerGroup;
 import io.twinlog.ports.Authenticator;
+import io.twinlog.server.activity.HttpClients;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.clients.OwnClients;
+import io.twinlog.server.services.Services;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,4 +33,8 @@ public interface NodeHandle {
     WorkerGroup workerGroup();
 
     OwnClients clients();
+
+    Services services();
+
+    HttpClients httpClients();
 }

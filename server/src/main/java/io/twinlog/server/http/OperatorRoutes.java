@@ -1,5 +1,7 @@
 package io.twinlog.server.http;
 
+import static io.twinlog.server.http.ActivityRoutes.json;
+
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -128,9 +130,5 @@ final class OperatorRoutes {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static <T> CompletableFuture<HttpAnswer> json(CompletableFuture<T> coming) {
-        return coming.thenApplyAsync(value -> HttpAnswer.json(Records.json(value)));
     }
 }

@@ -1,7 +1,10 @@
 package io.twinlog.server.http;
 
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -31,6 +34,9 @@ final class RequestDispatcher {
             Map.of("/", "/v1/ready", "/v1/ready", "/v1/ready", "/v1/live", "/v1/live");
 
     final Drain drain = new Drain();
+    /** Those of all threads that {@link StalledConnections} would close as soon as anybody wants their memory. */
+    final ChannelGroup slowReaders = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+
     private final NodeHandle node;
     private final LargeBodies largeBodies;
     private final Router router = new Router();
@@ -50,6 +56,9 @@ final class RequestDispatcher {
         this.largeBodies = largeBodies;
         new DataRoutes().addTo(router);
         new OperatorRoutes(node, drain, this::metrics).addTo(router);
+        new ServiceRoutes(node).addTo(router);
+        ActivityRoutes.addTo(router);
+        SiteRoutes.addTo(router);
         StaticFiles.addTo(router);
     }
 
@@ -62,7 +71,13 @@ final class RequestDispatcher {
                         .labels(Labels.of("stage", stage))
                         .value((double) pool.usedBytes())
                         .build()));
-        return List.of(latency.collect(), held.build());
+        GaugeSnapshot.Builder slow = GaugeSnapshot.builder()
+                .name("twinlog_http_slow_readers")
+                .help("HTTP readers that are closed as soon as others want their memory")
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .value(slowReaders.size())
+                        .build());
+        return List.of(latency.collect(), held.build(), slow.build());
     }
 
     /** A request that began now might be cut off with its outcome unknown. A refusal can be sent to another node. */

@@ -27,7 +27,7 @@ final class Router {
             List<String> variables = new ArrayList<>();
             for (int i = 0; i < path.length; i++) {
                 if (pattern.get(i).startsWith("{")) {
-                    variables.add(QueryStringDecoder.decodeComponent(path[i]));
+                    variables.add(QueryStringDecoder.decodeComponent(path[i].replace("+", "%2B")));
                 } else if (!pattern.get(i).equals(path[i])) {
                     return null;
                 }

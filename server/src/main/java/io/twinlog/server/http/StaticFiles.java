@@ -16,7 +16,7 @@ final class StaticFiles {
     static void addTo(Router router) {
         add(router, "/", "status.html", "text/html");
         add(router, "/status.css", "status.css", "text/css");
-        for (String script : List.of("status.js", "page.js", "plot.js", "tables.js")) {
+        for (String script : List.of("status.js", "page.js", "plot.js", "tables.js", "activity.js")) {
             add(router, "/" + script, script, "text/javascript");
         }
         add(router, "/v1/openapi.yaml", "openapi.yaml", "application/yaml");

@@ -21,8 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpressionReader {
     private static final List<String> OPERATORS = List.of("ref", "sum", "concat", "column", "count");
-    private static final List<String> TESTS =
-            List.of("found", "not", "all", "any", "eq", "ne", "lt", "le", "gt", "ge", "startsWith");
+    private static final List<String> TESTS = List.of(
+            "found",
+            "not",
+            "all",
+            "any",
+            "eq",
+            "ne",
+            "lt",
+            "le",
+            "gt",
+            "ge",
+            "startsWith",
+            "matchesFilter",
+            "matchesTopic");
 
     private record NamedStep(int number, Table table) {}
 
@@ -106,9 +118,8 @@ final class ExpressionReader {
                 ColumnType type = typeOf(pair);
                 yield new Condition.Compare(
                         expression(pair.get(0), type),
-                        test.equals("startsWith")
-                                ? Condition.Relation.STARTS_WITH
-                                : Condition.Relation.valueOf(test.toUpperCase(Locale.ROOT)),
+                        Condition.Relation.valueOf(
+                                test.replaceAll("[A-Z]", "_$0").toUpperCase(Locale.ROOT)),
                         expression(pair.get(1), type));
             }
         };

@@ -197,7 +197,9 @@ public final class JsonTransactions {
                 case null ->
                     keyed == null
                             ? view.runAsync(program, request.arguments())
-                            : keyed.apply(view).runAsync(program, request.arguments());
+                            : keyed.apply(view)
+                                    .runAsync(program, request.arguments())
+                                    .thenApply(Result::withoutCursor);
                 case LOCAL -> view.reads().runAsync(program, request.arguments());
                 case STALE -> view.staleReads().runAsync(program, request.arguments());
             };

@@ -10,7 +10,7 @@ final class PageMark {
     /** No column can have this name. */
     static final String FIELD = "$of";
 
-    /** Only a table that was made at feature level 5 has the last part, which a node of 0.5.0 would refuse. */
+    /** The last part is left out while the history that made the table is not known. */
     private static final Pattern FORM =
             Pattern.compile("([0-9]{1,9})@([0-9]{1,18})/([0-9]{1,10})(?:/([0-9a-f]{1,16}))?");
 

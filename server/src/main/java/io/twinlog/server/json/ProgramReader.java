@@ -39,9 +39,9 @@ public final class ProgramReader {
         UPSERT(onTable("key", "set", "expect", "lease", "ttlMs")),
         ADD(onTable("key", "by", "expect", "lease", "ttlMs")),
         DELETE(onTable("key", "expect")),
-        DELETE_PREFIX(onTable("prefix")),
-        SCAN(onTable("index", "prefix", "from", "to", "after", "limit", "descending", "startsWith", "where")),
-        COUNT(SCAN.fields),
+        DELETE_PREFIX(onTable("prefix", "startsWith")),
+        SCAN(onRange("columns")),
+        COUNT(onRange()),
         IF(List.of("op", "condition", "then", "else")),
         ABORT(List.of("op", "reason"));
 
@@ -51,6 +51,12 @@ public final class ProgramReader {
 
         Op(List<String> fields) {
             this.fields = fields;
+        }
+
+        private static List<String> onRange(String... more) {
+            List<String> shared =
+                    onTable("index", "prefix", "from", "to", "after", "limit", "descending", "startsWith", "where");
+            return Stream.concat(shared.stream(), Stream.of(more)).toList();
         }
 
         private static List<String> onTable(String... more) {
@@ -102,10 +108,7 @@ public final class ProgramReader {
             case UPSERT -> row(RowOperation.UPSERT, step, number, "set");
             case ADD -> row(RowOperation.UPSERT, step, number, "by");
             case DELETE -> row(RowOperation.DELETE, step, number);
-            case DELETE_PREFIX -> {
-                Table table = table(step, number);
-                yield new Step.DeletePrefix(table.name(), columns(step.field("prefix"), table), quiet(step));
-            }
+            case DELETE_PREFIX -> deletePrefix(step, table(step, number));
             case SCAN -> scan(step, number, DEFAULT_SCAN_LIMIT, Limits.SCAN_ROWS);
             case COUNT -> new Step.Count(scan(step, number, Step.Count.ALL, Limits.COUNT_ROWS));
             case IF ->
@@ -154,6 +157,23 @@ public final class ProgramReader {
                 quiet(step));
     }
 
+    /** To delete every row, a caller must say so with an empty prefix. */
+    private Step deletePrefix(Input step, Table table) {
+        Map<String, Expression> startsWith = bound(step, "startsWith", table);
+        Map<String, Expression> prefix =
+                startsWith.isEmpty() ? columns(step.field("prefix"), table) : bound(step, "prefix", table);
+        return new Step.DeletePrefix(table.name(), prefix, quiet(step), startsWith);
+    }
+
+    private static List<String> chosen(Input names, Table table) {
+        List<String> chosen = names.list(name ->
+                name.checkText(text -> table.columnAt(table.slotOf(text)).name()));
+        if (chosen.isEmpty()) {
+            throw names.expected("at least one column");
+        }
+        return chosen;
+    }
+
     private Step.Scan scan(Input step, int number, long usualLimit, int mostRows) {
         Table table = table(step, number);
         Input indexField = step.optional("index");
@@ -172,7 +192,8 @@ public final class ProgramReader {
                 new Step.Selection(
                         step.optional("descending", Input::bool, false),
                         bound(step, "startsWith", table),
-                        where == null ? null : expressions.filter(where, table)),
+                        where == null ? null : expressions.filter(where, table),
+                        step.optional("columns", names -> chosen(names, table), List.of())),
                 null);
     }
 

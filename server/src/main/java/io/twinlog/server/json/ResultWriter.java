@@ -2,6 +2,7 @@ package io.twinlog.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twinlog.client.Scan;
+import io.twinlog.protocol.Column;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.StepResult;
 import io.twinlog.protocol.StoredRow;
@@ -12,6 +13,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,9 +68,21 @@ public final class ResultWriter {
     /** An object with the epoch, the version and any more fields. */
     public static Json.Output answer(Version version, Json.Output fields) {
         return answer(version.epoch(), out -> {
-            out.writeStringField("version", version.toString());
+            writeVersion(version, out);
+            if (version.isBound()) {
+                out.writeStringField(
+                        "fencingToken",
+                        version.hasFencingToken() ? version.fencingToken().toString() : null);
+            }
             fields.writeTo(out);
         });
+    }
+
+    static void writeVersion(Version version, JsonGenerator out) throws IOException {
+        out.writeStringField("version", version.toString());
+        if (!version.isBound() && version.diskIndex() != 0) {
+            out.writeStringField("cursor", version.toCursor());
+        }
     }
 
     public static Json.Output answer(Version version) {
@@ -160,8 +174,13 @@ public final class ResultWriter {
     private void writePage(Step.Scan scan, StepResult.Rows page) throws IOException {
         Table table = tablesById.apply(page.tableId());
         out.writeArrayFieldStart("rows");
+        BitSet chosen = page.chosen();
+        List<String> names = table.definition().columns().stream()
+                .map(Column::name)
+                .filter(name -> chosen == null || chosen.get(table.slotOf(name)))
+                .toList();
         for (StoredRow row : page.rows()) {
-            ValueJson.writeRow(table, row.columns(), out);
+            ValueJson.writeColumns(table, names, row.columns(), out);
         }
         out.writeEndArray();
         out.writeBooleanField("more", page.more());

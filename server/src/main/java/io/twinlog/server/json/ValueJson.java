@@ -2,6 +2,7 @@ package io.twinlog.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.client.Columns;
 import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
@@ -89,6 +90,14 @@ public final class ValueJson {
         return values;
     }
 
+    public static Columns toColumns(Input object, Table table) {
+        Columns columns = Columns.NONE;
+        for (Map.Entry<String, Value> column : readColumns(object, table).entrySet()) {
+            columns = columns.and(column.getKey(), column.getValue());
+        }
+        return columns;
+    }
+
     public static void write(Value value, JsonGenerator out) throws IOException {
         switch (value) {
             case Value.Null _ -> out.writeNull();
@@ -114,7 +123,7 @@ public final class ValueJson {
         }
     }
 
-    static void writeColumns(Table table, Iterable<String> columns, List<Value> values, JsonGenerator out)
+    public static void writeColumns(Table table, Iterable<String> columns, List<Value> values, JsonGenerator out)
             throws IOException {
         out.writeStartObject();
         writeFields(table, columns, values, out);

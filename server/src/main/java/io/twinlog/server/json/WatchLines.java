@@ -2,7 +2,9 @@ package io.twinlog.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.twinlog.client.PresentRows;
 import io.twinlog.client.Row;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.Watch;
@@ -36,16 +38,38 @@ public final class WatchLines implements AutoCloseable {
     /** How long the watch may look for another node before the stream ends, so that its reader can look too. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private sealed interface News {}
+
+    private record Event(WatchEvent event) implements News {}
+
+    private record Rows(List<Row> rows) implements News {}
+
+    private record Listed(Version version) implements News {}
+
     /**
      * Keeps the client's listener waiting until its event has been written. The client thus knows of all that a slow
      * reader holds, pauses the watch, and later resumes it or reports a gap.
      */
-    private static final class HandOver {
-        final BlockingQueue<WatchEvent> events = new LinkedBlockingQueue<>();
+    private static final class HandOver implements PresentRows {
+        final BlockingQueue<News> events = new LinkedBlockingQueue<>();
         final Semaphore written = new Semaphore(0);
 
         void accept(WatchEvent event) {
-            events.add(event);
+            hand(new Event(event));
+        }
+
+        @Override
+        public void onRows(List<Row> rows) {
+            hand(new Rows(rows));
+        }
+
+        @Override
+        public void onListed(Version version) {
+            hand(new Listed(version));
+        }
+
+        private void hand(News news) {
+            events.add(news);
             written.acquireUninterruptibly();
         }
     }
@@ -55,6 +79,11 @@ public final class WatchLines implements AutoCloseable {
     private final boolean namesTables;
     private boolean endsWhenCutOff = true;
     private BooleanSupplier isStopping = () -> false;
+    private boolean listsRows;
+
+    /** Whether the reader lacks some present rows, and so has no version to resume from. */
+    private boolean isListing;
+
     private boolean owesGap;
     private boolean owesProgress;
     private Version through;
@@ -87,7 +116,9 @@ public final class WatchLines implements AutoCloseable {
                     .thenCompose(then -> {
                         if (isGoneAndForgotten(
                                 table, after, then, client.tables().lastKnownSchema())) {
-                            return ofDropped(client, table, after);
+                            return now.identities().precedesMigration(after)
+                                    ? ofPerhapsDropped(client, now.table(table), prefix, after)
+                                    : ofDropped(client, table, after);
                         }
                         Input named = now.find(table)
                                 .filter(_ -> then.isEmpty())
@@ -105,12 +136,22 @@ public final class WatchLines implements AutoCloseable {
                 .isPresent();
     }
 
+    /** Only a node can tell a drop from one that an old feature level has assumed, for which it gives a gap. */
+    private static CompletableFuture<WatchLines> ofPerhapsDropped(
+            Twinlog client, Table today, Input prefix, Version after) {
+        try {
+            return start(client, today.name(), ValueJson.readKeyPrefix(prefix, today), after, false);
+        } catch (Failure misfit) {
+            return ofDropped(client, today.name(), after);
+        }
+    }
+
     /** The prefix cannot be read by the table's successor, whose watch only checks the reader's rights. */
     private static CompletableFuture<WatchLines> ofDropped(Twinlog client, String table, Version after) {
         HandOver handOver = new HandOver();
-        handOver.events.add(new WatchEvent.Gap(after));
-        handOver.events.add(new WatchEvent.Ended(
-                TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table + " was dropped")));
+        handOver.events.add(new Event(new WatchEvent.Gap(after)));
+        handOver.events.add(new Event(new WatchEvent.Ended(
+                TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table + " was dropped"))));
         return client.watchAsync(table, List.of(), null, _ -> {})
                 .thenApply(watch -> new WatchLines(watch, handOver, false, false));
     }
@@ -128,7 +169,24 @@ public final class WatchLines implements AutoCloseable {
                 });
     }
 
-    /** Watches several disk tables, and names the table of each change. */
+    /** Watches the rows of a scan. If it begins with the present rows, it takes no version. */
+    public static CompletableFuture<WatchLines> open(
+            Twinlog client, Scan rows, @Nullable Version after, boolean present) {
+        HandOver handOver = new HandOver();
+        if (!present) {
+            return client.watchAsync(rows, after, handOver::accept)
+                    .thenApply(watch -> new WatchLines(watch, handOver, after == null, false));
+        } else if (after != null) {
+            throw ErrorCode.BAD_REQUEST.failure("a watch begins with the present rows or after a version, not both");
+        }
+        return client.listAndWatchAsync(rows, handOver, handOver::accept).thenApply(watch -> {
+            WatchLines lines = new WatchLines(watch, handOver, false, false);
+            lines.listsRows = lines.isListing = true;
+            return lines;
+        });
+    }
+
+    /** Watches several tables, and names the table of each change. */
     public static CompletableFuture<WatchLines> open(Twinlog client, List<String> tables, @Nullable Version after) {
         HandOver handOver = new HandOver();
         return client.watchAsync(tables, after, handOver::accept)
@@ -171,21 +229,22 @@ public final class WatchLines implements AutoCloseable {
 
     /** Waits at most a moment, and writes the lines that there are, if any. False after the last. */
     public boolean writeNext(OutputStream to) throws IOException, InterruptedException {
-        boolean wasQuiet = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing();
+        boolean wasQuiet = System.nanoTime() - progressDueAt >= 0 && watch.isFollowing() && !isListing;
         boolean opens = owesGap || (owesProgress && wasQuiet);
-        WatchEvent event = opens ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
-        boolean progressDue = opens || (event == null && wasQuiet && watch.isFollowing());
-        if (event == null && !progressDue && goesOnInSilence()) {
+        News news = opens ? null : handOver.events.poll(CHECK_NANOS, TimeUnit.NANOSECONDS);
+        WatchEvent event = news instanceof Event(WatchEvent carried) ? carried : null;
+        boolean progressDue = opens || (news == null && wasQuiet && watch.isFollowing());
+        if (news == null && !progressDue && goesOnInSilence()) {
             return true;
         }
         try (JsonGenerator out = Json.passingGenerator(to).setRootValueSeparator(null)) {
             if (progressDue) {
                 writeLine(owesGap ? "gap" : "progress", through, _ -> {}, out);
-            } else if (event == null) {
+            } else if (news == null) {
                 writeRetryable("no node that is in touch with a lock manager can be reached", out);
                 return false;
             } else {
-                write(event, out);
+                write(news, out);
             }
         }
         // The time for which a slow reader held these lines up was no quiet.
@@ -195,7 +254,7 @@ public final class WatchLines implements AutoCloseable {
         } else if (wasQuiet) {
             owesProgress = true;
         }
-        if (event != null) {
+        if (news != null) {
             followingAt = System.nanoTime();
             handOver.written.release();
         }
@@ -210,7 +269,7 @@ public final class WatchLines implements AutoCloseable {
     }
 
     private void writeRetryable(String why, JsonGenerator out) throws IOException {
-        String message = why + "; watch again after this version";
+        String message = why + (isListing ? "; watch again with the present rows" : "; watch again after this version");
         writeLine(
                 "error",
                 through,
@@ -219,6 +278,41 @@ public final class WatchLines implements AutoCloseable {
                     out.writeBooleanField("retryable", true);
                 },
                 out);
+    }
+
+    private void write(News news, JsonGenerator out) throws IOException {
+        switch (news) {
+            case Event(WatchEvent event) -> {
+                isListing |= listsRows && event instanceof WatchEvent.Gap;
+                write(event, out);
+            }
+            case Rows(List<Row> rows) -> {
+                for (Row row : rows) {
+                    writePresent(row, out);
+                }
+            }
+            case Listed(Version version) -> {
+                isListing = false;
+                skipTo(version, "listed", out);
+            }
+        }
+    }
+
+    /** It has no version, since no watch can resume from it. */
+    private void writePresent(Row row, JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("type", "row");
+        out.writeNumberField("epoch", through.epoch());
+        writeKey(row, out);
+        ResultWriter.writeRowFields(row.table(), row.stored(), through.epoch(), out);
+        out.writeEndObject();
+        out.writeRaw('\n');
+    }
+
+    private static void writeKey(Row row, JsonGenerator out) throws IOException {
+        out.writeFieldName("key");
+        ValueJson.writeColumns(
+                row.table(), row.table().definition().key(), row.stored().columns(), out);
     }
 
     private void write(WatchEvent event, JsonGenerator out) throws IOException {
@@ -263,9 +357,7 @@ public final class WatchLines implements AutoCloseable {
         if (namesTables) {
             out.writeStringField("table", table.name());
         }
-        out.writeFieldName("key");
-        ValueJson.writeColumns(
-                table, table.definition().key(), change.row().stored().columns(), out);
+        writeKey(change.row(), out);
         Row row = change.newRow();
         if (row == null) {
             out.writeNullField("row");
@@ -291,7 +383,7 @@ public final class WatchLines implements AutoCloseable {
         out.writeStartObject();
         out.writeStringField("type", type);
         out.writeNumberField("epoch", version.epoch());
-        out.writeStringField("version", version.toString());
+        ResultWriter.writeVersion(version, out);
         fields.writeTo(out);
         out.writeEndObject();
         out.writeRaw('\n');

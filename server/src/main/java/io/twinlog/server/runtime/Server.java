@@ -3,6 +3,7 @@ package io.twinlog.server.runtime;
 import io.netty.handler.ssl.SslContext;
 import io.twinlog.cluster.ClusterSettings.Links;
 import io.twinlog.cluster.Seat;
+import io.twinlog.node.AdminHandler;
 import io.twinlog.node.Node;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
@@ -12,16 +13,23 @@ import io.twinlog.ports.Clock;
 import io.twinlog.ports.Ports;
 import io.twinlog.ports.Store;
 import io.twinlog.server.OpenFileBudget;
+import io.twinlog.server.activity.ActivityActions;
+import io.twinlog.server.activity.AuditActions;
+import io.twinlog.server.activity.HttpClients;
 import io.twinlog.server.admin.AdminActions;
+import io.twinlog.server.admin.DiskGauge;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.http.HttpServer;
 import io.twinlog.server.http.NodeHandle;
 import io.twinlog.server.security.CredentialReader;
 import io.twinlog.server.security.Credentials;
+import io.twinlog.server.services.MandateActions;
+import io.twinlog.server.services.Services;
 import io.twinlog.server.storage.DataFolder;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
+import io.twinlog.server.transport.BackgroundShare;
 import io.twinlog.server.transport.Loop;
 import io.twinlog.server.transport.PeerAdmission;
 import io.twinlog.server.transport.SeatLinks;
@@ -65,7 +73,12 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final @Nullable CredentialReader reader;
     private final Node node;
     private final OwnClients clients;
+    private final Services services;
+    private final HttpClients httpClients;
+    private final @Nullable DiskGauge diskGauge;
     private @Nullable HttpServer http;
+    private volatile boolean leads;
+    private volatile boolean heir;
 
     /**
      * Returns once the node listens, which is before it is ready.
@@ -122,23 +135,42 @@ public final class Server implements NodeHandle, AutoCloseable {
         Credentials credentials = new Credentials(security.rootHashes());
         reader = settings.rootHashes() == null ? null : follow(credentials, clock);
         authenticator = reader == null ? Authenticator.OPEN : credentials;
-        node.onAdmin(new AdminActions(
-                node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader));
-        if (settings.tls() != null) {
-            settings.tls().followFeatureLevel(node.cluster()::featureLevel);
-        }
+        AdminActions actions = new AdminActions(
+                node, this::statusNow, loop, tableStore instanceof RocksStore tables ? tables : null, reader);
         SeatPort.Guard guard = new SeatPort.Guard(settings.tls(), authenticator, maxClients);
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
         SeatLinks otherNodes =
                 own(new SeatLinks(settings.tls(), sockets, workerGroup().budget.http()));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
+        services = own(new Services(credentials, node.activity().audit, reader == null ? null : clients));
+        httpClients = new HttpClients(node.activity());
+        AdminHandler handlers =
+                new ActivityActions(node, loop, httpClients, new MandateActions(services, node, loop, actions));
+        node.onAdmin(new AuditActions(node, loop, handlers));
+        diskGauge =
+                settings.data() != null && logStore instanceof RocksStore log && tableStore instanceof RocksStore rows
+                        ? own(new DiskGauge(settings.data(), log, rows, workerGroup()::schema))
+                        : null;
         port = own(new SeatPort(loop, peers, workers, guard, new KnownNodes(node.cluster(), clients)));
+        port.paceHandshakes(background(), () -> leads || heir);
         port.listen(settings.listen());
-        workers.start(peers.flushingAfter(node::poll));
+        workers.start(peers.flushingAfter(this::pass));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
-        own(new SuccessorWarmup(node, loop, SystemClock::new));
+        own(new SuccessorWarmup(node, loop, SystemClock::new, background(), () -> leads));
         own(this::stopWorking);
+    }
+
+    private long pass() {
+        long wait = node.poll();
+        leads = node.cluster().leadership() != 0;
+        heir = node.isHeir();
+        return wait;
+    }
+
+    /** The CPU that this node can spare. */
+    public BackgroundShare background() {
+        return workers.background();
     }
 
     private static int clientLimit(ServerSettings settings) throws IOException {
@@ -251,7 +283,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     }
 
     private NodeStatus statusNow() {
-        return NodeStatus.of(node, security.status(), reader);
+        return NodeStatus.of(node, security.status(), reader, diskGauge == null ? null : diskGauge.read());
     }
 
     @Override
@@ -277,6 +309,16 @@ public final class Server implements NodeHandle, AutoCloseable {
     @Override
     public OwnClients clients() {
         return clients;
+    }
+
+    @Override
+    public HttpClients httpClients() {
+        return httpClients;
+    }
+
+    @Override
+    public Services services() {
+        return services;
     }
 
     /** Stops as a crash would, with no hand-over, and frees everything. If it throws, it may be called again. */

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,7 @@ public final class Credentials implements Authenticator {
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
+    private volatile Map<String, Credential> mandatedByName = Map.of();
     /** Why a good token may be missing, or empty. */
     private String barred = UNREAD;
 
@@ -48,7 +50,7 @@ public final class Credentials implements Authenticator {
         if (token.isEmpty()) {
             throw ErrorCode.UNAUTHENTICATED.failure("this cluster needs a token");
         }
-        String hash = Tokens.hash(token);
+        String hash = hashOf(token);
         synchronized (this) {
             Credential credential = byHash.get(hash);
             if (credential == null && isUnsureOf(token)) {
@@ -63,6 +65,7 @@ public final class Credentials implements Authenticator {
             }
             GrantedAccess access = new GrantedAccess(
                     credential,
+                    Delegation.hashIn(token).isEmpty() ? credential.rights() : delegatedRights(token, credential),
                     capsInUse.computeIfAbsent(
                             withoutToken(credential), _ -> credential.rights().newCaps()),
                     this::forget);
@@ -71,12 +74,37 @@ public final class Credentials implements Authenticator {
         }
     }
 
+    private static String hashOf(String token) {
+        return Delegation.hashIn(token).orElseGet(() -> Tokens.hash(token));
+    }
+
+    private Rights delegatedRights(String token, Credential credential) {
+        return credential
+                .rights()
+                .mandate()
+                .filter(_ -> Delegation.isSigned(token, credential, rootHashes))
+                .map(Rights::actingFor)
+                .orElseThrow(() -> ErrorCode.UNAUTHENTICATED.failure(
+                        "the credential has just changed, or two nodes have no root hash in common"));
+    }
+
+    public boolean hasMandate(String name) {
+        return mandatedByName.containsKey(name);
+    }
+
+    /** Empty unless the credential has a mandate. */
+    public synchronized Optional<Delegation> delegationFor(String name) {
+        return Optional.ofNullable(mandatedByName.get(name))
+                .flatMap(credential ->
+                        credential.rights().mandate().map(mandate -> Delegation.of(credential, mandate, rootHashes)));
+    }
+
     @Override
     public boolean isUnsureOf(String token) {
         if (token.isEmpty() || isRecent.getAsBoolean()) {
             return false;
         }
-        String hash = Tokens.hash(token);
+        String hash = hashOf(token);
         synchronized (this) {
             return barred.isEmpty() && !byHash.containsKey(hash);
         }
@@ -151,6 +179,11 @@ public final class Credentials implements Authenticator {
             return;
         }
         byHash = next;
+        // A credential's present token comes before its old ones.
+        mandatedByName = stored.stream()
+                .filter(credential ->
+                        credential.rights().mandate().isPresent() && credential.equals(next.get(credential.hash())))
+                .collect(Collectors.toMap(Credential::name, credential -> credential, (present, _) -> present));
         capsInUse
                 .keySet()
                 .retainAll(revocations.keySet().stream()

@@ -18,13 +18,16 @@ import java.util.function.Consumer;
 /** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
 final class GrantedAccess implements Access {
     private final Credential credential;
+    private final Rights rights;
     private final Caps caps;
     private final boolean runsCluster;
     private final Consumer<GrantedAccess> onClose;
 
-    GrantedAccess(Credential credential, Caps caps, Consumer<GrantedAccess> onClose) {
+    /** @param rights the credential's own, unless a node acts for it */
+    GrantedAccess(Credential credential, Rights rights, Caps caps, Consumer<GrantedAccess> onClose) {
+        this.rights = rights;
         this.credential = credential;
-        this.runsCluster = credential.rights().runsCluster();
+        this.runsCluster = rights.runsCluster();
         this.caps = caps;
         this.onClose = onClose;
     }
@@ -50,7 +53,7 @@ final class GrantedAccess implements Access {
 
     @Override
     public boolean mayRead(String table) {
-        return credential.rights().allows(Level.READ, table);
+        return rights.allows(Level.READ, table);
     }
 
     /** The node itself sees to it that a lease is used only by the name that it was granted to. */
@@ -72,11 +75,26 @@ final class GrantedAccess implements Access {
             case Command.ReadChanges read when read.isForBackup() -> requireBackup();
             case Command.ReadChanges read -> read.tables().forEach(table -> require(Level.READ, table));
             case Command.Admin admin when admin.action().startsWith("backup-") -> requireBackup();
+            case Command.Admin admin when admin.action().equals(Mandate.QUESTION) -> {}
+            case Command.Admin admin when OwnActivity.REPORTS.contains(admin.action()) -> {}
+            case Command.Admin admin
+            when admin.action().equals(OwnActivity.NOTE) -> {
+                if (!rights.writesAnyTable()) {
+                    throw forbidden("write on any table, which a note for the audit trail needs");
+                }
+            }
+            case Command.Admin admin
+            when admin.action().startsWith(Mandate.ACTION_PREFIX) -> {
+                if (rights.mandate().isEmpty()) {
+                    throw forbidden("manage or inspect");
+                }
+            }
             case Command.ReadSchema _, Command.ReadPastTables _ -> {}
+            case Command.Site _ -> throw forbidden("admin:*");
             case Command.RenewLease _ -> {}
             case Command.EndLease _ -> {}
             case Command.GrantLease _ -> {
-                if (!credential.rights().writesAnyTable()) {
+                if (!rights.writesAnyTable()) {
                     throw forbidden("write on any table, which a lease needs");
                 }
             }
@@ -98,12 +116,13 @@ final class GrantedAccess implements Access {
     }
 
     private boolean isForOwnKeyedRequests(Command command) {
-        return credential.rights().writesAnyTable()
+        return rights.changesAnything()
                 && switch (command) {
                     case Command.CreateTable(TableDefinition table) ->
                         table.equals(KeyedRequests.IN_MEMORY) || table.equals(KeyedRequests.ON_DISK);
                     case Command.Watch watch ->
                         KeyedRequests.isTable(watch.table())
+                                && !watch.lastIsStart()
                                 && watch.prefix().size() == 2
                                 && watch.prefix().getLast().equals(Value.of(credential.name()));
                     default -> false;
@@ -114,7 +133,7 @@ final class GrantedAccess implements Access {
         return step instanceof Step.Row row
                 && KeyedRequests.isTable(row.table())
                 && row.values().get(KeyedRequests.CALLER) == Expression.Context.CALLER
-                && credential.rights().writesAnyTable();
+                && rights.changesAnything();
     }
 
     /** A step that takes a writer's lock needs a writer's right. */
@@ -125,13 +144,13 @@ final class GrantedAccess implements Access {
     }
 
     private void require(Level level, String table) {
-        if (!credential.rights().allows(level, table)) {
+        if (!rights.allows(level, table)) {
             throw forbidden(level.label() + " on table " + Failure.quote(table));
         }
     }
 
     private void requireBackup() {
-        if (!credential.rights().takesBackups()) {
+        if (!rights.takesBackups()) {
             throw forbidden("backup:* or admin:*");
         }
     }

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a credential may do, written as grants such as {@code read:users,write:conn*,admin:*}, and the caps {@code rate:N} and {@code table-mib:N}. A node holds those of every credential, so
- * they are kept as that text, which takes a fifth of the room of an object for each grant.
+ * they are kept as that text, which takes a fifth of the room of an object for each grant. One grant may be a {@link Mandate}.
  */
 public final class Rights {
     public static final int MAX_GRANTS = 256;
@@ -27,13 +29,16 @@ public final class Rights {
     private static final Pattern CAP = Pattern.compile("(" + RATE + "|" + TABLE_MIB + "):(.*)");
     private static final String EVERYTHING = "admin:*";
     private static final String BACKUP = "backup:*";
-    static final Rights ALL = new Rights(EVERYTHING, Map.of());
+    static final Rights ALL = new Rights(EVERYTHING, Map.of(), null);
 
     private final String text;
 
     private final Map<String, Integer> caps;
 
-    private Rights(String text, Map<String, Integer> caps) {
+    private final @Nullable Mandate mandate;
+
+    private Rights(String text, Map<String, Integer> caps, @Nullable Mandate mandate) {
+        this.mandate = mandate;
         this.caps = caps;
         this.text = text;
     }
@@ -53,29 +58,42 @@ public final class Rights {
     public static Rights parse(String text) {
         List<String> grants = new ArrayList<>();
         Map<String, Integer> caps = new HashMap<>();
+        List<Mandate> mandates = new ArrayList<>(0);
         for (String part : text.split(",", -1)) {
             Matcher cap = CAP.matcher(part.strip());
             if (!cap.matches()) {
-                grants.add(checkedGrant(part));
+                Mandate.parse(part.strip()).ifPresentOrElse(mandates::add, () -> grants.add(checkedGrant(part)));
             } else if (!cap.group(2).matches("[1-9][0-9]{0,8}")
                     || caps.put(cap.group(1), Integer.valueOf(cap.group(2))) != null) {
                 throw new IllegalArgumentException(
                         Failure.quote(part) + ": a cap is given once, with a whole number from 1 to 999999999");
             }
         }
-        if (grants.isEmpty()) {
+        if (mandates.size() > 1) {
+            throw new IllegalArgumentException("a credential can have one grant of manage or inspect");
+        }
+        if (grants.isEmpty() && mandates.isEmpty()) {
             throw new IllegalArgumentException(
                     "caps replace no grants; give those too, as in write:conn*," + text.strip());
         }
         if (grants.size() > MAX_GRANTS) {
             throw new IllegalArgumentException(grants.size() + " grants; the limit is " + MAX_GRANTS);
         }
-        return new Rights(String.join(",", grants), Map.copyOf(caps));
+        return new Rights(String.join(",", grants), Map.copyOf(caps), mandates.isEmpty() ? null : mandates.getFirst());
     }
 
-    /** A node of 0.5.0 cannot read such rights. */
-    public boolean needLevel5() {
-        return !caps.isEmpty() || takesBackups();
+    Optional<Mandate> mandate() {
+        return Optional.ofNullable(mandate);
+    }
+
+    /** What a node may do in the name of a credential with this mandate. */
+    static Rights actingFor(Mandate mandate) {
+        return new Rights("write:" + mandate.tables() + "_*", Map.of(), null);
+    }
+
+    /** Whether it can make a request that takes an idempotency key. */
+    boolean changesAnything() {
+        return writesAnyTable() || (mandate != null && mandate.mayChange());
     }
 
     /** Whether it has the right to copy all disk tables as a backup. That gives it no other. */
@@ -91,7 +109,7 @@ public final class Rights {
         if (!GRANT.matcher(text.strip()).matches() && !text.strip().equals(BACKUP)) {
             throw new IllegalArgumentException(Failure.quote(text)
                     + " is not read, write or admin, a colon, and a table's name or a prefix with a star; nor is it "
-                    + BACKUP);
+                    + BACKUP + " or like manage:mqtt/TENANT");
         }
         return text.strip();
     }
@@ -138,7 +156,10 @@ public final class Rights {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Rights rights && text.equals(rights.text) && caps.equals(rights.caps);
+        return other instanceof Rights rights
+                && text.equals(rights.text)
+                && caps.equals(rights.caps)
+                && Objects.equals(mandate, rights.mandate);
     }
 
     @Override
@@ -151,6 +172,8 @@ public final class Rights {
         Stream<String> capped = caps.entrySet().stream()
                 .map(cap -> cap.getKey() + ":" + cap.getValue())
                 .sorted();
-        return Stream.concat(Stream.of(text), capped).collect(Collectors.joining(","));
+        return Stream.concat(Stream.of(text, Objects.toString(mandate, "")), capped)
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(","));
     }
 }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.ports.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -20,7 +19,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -47,7 +45,6 @@ public final class Tls {
     private final Set<String> needingTheJdk = ConcurrentHashMap.newKeySet();
 
     private volatile TlsContexts current;
-    private volatile IntSupplier featureLevel = () -> FeatureLevel.HIGHEST;
 
     /** All three files are PEM, the key in PKCS #8. */
     public Tls(Path certificate, Path key, Path authority) throws IOException {
@@ -97,16 +94,8 @@ public final class Tls {
         return current.clients();
     }
 
-    /** @param level the cluster's feature level, which is asked for on any thread */
-    public void followFeatureLevel(IntSupplier level) {
-        featureLevel = level;
-    }
-
-    /** For a caller that does not offer {@link #PEER_PROTOCOL}: a client, or below level 5 also a node of 0.5.0. */
+    /** For a caller that does not offer {@link #PEER_PROTOCOL}: a client. */
     public SslHandler accept(ByteBufAllocator allocator) {
-        if (featureLevel.getAsInt() < FeatureLevel.RELEASE_0_6) {
-            return acceptPeer(allocator);
-        }
         TlsContexts used = current;
         return tracked(used.clients().newHandler(allocator), used);
     }

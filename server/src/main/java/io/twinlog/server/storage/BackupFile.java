@@ -48,7 +48,13 @@ public final class BackupFile {
         return line + ", checksum " + HexFormat.of().toHexDigits(checksum) + "\n";
     }
 
-    /** The command of release 0.5 writes this form for the later levels too. */
+    /** The command of release 0.5 writes the plain form for every level that it can back up. */
+    private static List<String> firstLinesOf(int level) {
+        return level > FeatureLevel.RELEASE_0_7
+                ? List.of(firstLine(level))
+                : List.of(firstLine(level), plainFirstLine(level));
+    }
+
     private static String plainFirstLine(int level) {
         return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
     }
@@ -131,7 +137,7 @@ public final class BackupFile {
     }
 
     /**
-     * Returns the backup's feature level.
+     * Returns the feature level at which to open the backup. No cluster runs below level 6, and only a checksummed word raises it.
      *
      * @param progress gets the bytes read so far
      */
@@ -140,13 +146,13 @@ public final class BackupFile {
             to.write(part);
             return true;
         });
-        int marked = to.markedLevel().orElse(first.level);
-        if (marked > FeatureLevel.HIGHEST) {
+        int level = Math.max(to.markedLevel().orElse(0), Math.max(first.level, FeatureLevel.RELEASE_0_7));
+        if (level > FeatureLevel.HIGHEST) {
             throw new IOException(file + " is of a newer release");
         }
-        // A plain first line has no checksum, but no level below 5 gives a position.
-        int level = first.text.equals(plainFirstLine(first.level)) ? marked : Math.max(marked, first.level);
-        return positionOf(file).isPresent() ? Math.max(level, FeatureLevel.RELEASE_0_6) : level;
+        // This finds a damaged first line.
+        var _ = positionOf(file);
+        return level;
     }
 
     /** Reads all of it, and throws if it is damaged or cut short. */
@@ -216,7 +222,7 @@ public final class BackupFile {
 
     private static FirstLine readFirstLine(Path file, DataInputStream in) throws IOException {
         for (int level = FeatureLevel.LOWEST; level <= FeatureLevel.HIGHEST; level++) {
-            for (String text : List.of(firstLine(level), plainFirstLine(level))) {
+            for (String text : firstLinesOf(level)) {
                 byte[] line = text.getBytes(StandardCharsets.US_ASCII);
                 in.mark(line.length);
                 if (Arrays.equals(in.readNBytes(line.length), line)) {

@@ -32,7 +32,7 @@ public record BackupPosition(
         return !namesItsUnsettled() || unsettled.get(number).became(commit);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         return settled.write(new ByteSink().writeLong(clusterId))
                 .writeVarLong(unsettledCommits)
                 .writeVarLong(expiryMillis)

@@ -109,8 +109,7 @@ final class BackupTables {
             copy.write(List.of(changed), false);
         });
         WriteBatch withoutChangeLog = new WriteBatch();
-        state.eraseChangeLogOfBackup(
-                state.changeLogHead().isPresent() ? System.currentTimeMillis() : 0, withoutChangeLog);
+        state.eraseChangeLog(withoutChangeLog);
         copy.write(List.of(withoutChangeLog), false);
         copy.merge(STATE_START, STATE_END);
         Schema schema = state.schema();
@@ -150,6 +149,13 @@ final class BackupTables {
         copy.merge(mergedThrough, key);
         mergedThrough = key;
         unmergedBytes = 0;
+    }
+
+    /** The times of the old cluster's backups would keep the new one's alerts quiet. */
+    void forgetBackups() throws IOException {
+        WriteBatch forgotten = new WriteBatch();
+        state.forgetBackups(forgotten);
+        copy.write(List.of(forgotten), true);
     }
 
     /** Adds the row that bars them until they are confirmed. It is the same on every seat. Returns false if there are none. */

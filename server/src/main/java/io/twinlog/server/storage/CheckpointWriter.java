@@ -98,17 +98,26 @@ final class CheckpointWriter {
      * rebuilt from it, so each file's own checksums are tried too, while it is still in the page cache.
      */
     private void checkGrown() throws IOException {
-        if (growing == null || !growing.toString().endsWith(".sst")) {
-            return;
+        try {
+            if (growing != null && growing.toString().endsWith(".sst")) {
+                checkTable(growing);
+            } else if (growing != null && BlobFile.is(growing)) {
+                BlobFile.check(growing);
+            }
+        } catch (DamageException damage) {
+            throw new BadCopyException(damage);
         }
+    }
+
+    private static void checkTable(Path file) throws IOException {
         RocksLibrary.load();
         try (Options options = new Options();
                 SstFileReader table = new SstFileReader(options)) {
-            table.open(growing.toString());
+            table.open(file.toString());
             table.verifyChecksum();
         } catch (RocksDBException e) {
             throw DamageException.from(e) instanceof DamageException damage
-                    ? new BadCopyException(damage)
+                    ? damage
                     : new IOException(e.getMessage(), e);
         }
     }

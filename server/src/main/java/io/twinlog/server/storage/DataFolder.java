@@ -25,6 +25,8 @@ public final class DataFolder implements AutoCloseable {
     private static final String FORMAT_PREFIX = "twinlog-format-";
     private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
     private static final String REDO_LOG_FILE = FORMAT_FILE + "-redo";
+    private static final String FAMILIES_FILE = FORMAT_FILE + "-families";
+    private static final Set<String> KNOWN_FORMATS = Set.of(FORMAT_FILE, REDO_LOG_FILE, FAMILIES_FILE);
     private static final String SEAT_FILE = "seat";
     private static final String RESTORING_FILE = "restoring";
 
@@ -83,7 +85,7 @@ public final class DataFolder implements AutoCloseable {
     private static void checkFormat(Path path) throws IOException {
         List<String> names = contents(path);
         for (String name : names) {
-            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT_FILE) && !name.equals(REDO_LOG_FILE)) {
+            if (name.startsWith(FORMAT_PREFIX) && !KNOWN_FORMATS.contains(name)) {
                 throw new IOException("the data folder " + path + " is marked " + name
                         + ", a newer format than this version's " + FORMAT_FILE);
             }
@@ -98,7 +100,20 @@ public final class DataFolder implements AutoCloseable {
      * only in the {@link RedoLog}.
      */
     static void markRedoLog(Path path) throws IOException {
-        Files.write(path.resolve(REDO_LOG_FILE), new byte[0]);
+        mark(path, REDO_LOG_FILE);
+    }
+
+    /** Makes release 0.7 refuse the folder. It knows neither two {@link ColumnFamilies} nor {@link LargeValues}, and would take them for damage. */
+    static void markFamilies(Path path) throws IOException {
+        mark(path, FAMILIES_FILE);
+    }
+
+    static boolean hasFamiliesMark(Path path) throws IOException {
+        return Folders.exists(path.resolve(FAMILIES_FILE));
+    }
+
+    private static void mark(Path path, String format) throws IOException {
+        Files.write(path.resolve(format), new byte[0]);
         Folders.sync(path);
     }
 

@@ -4,6 +4,8 @@ import io.twinlog.ports.Store.Page;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Sieve;
+import io.twinlog.protocol.StoredRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,10 +16,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Range;
@@ -46,6 +49,7 @@ final class Database implements AutoCloseable {
     private final RocksOptions options;
     private final SyncMark mark;
     private final byte[] seal;
+    private final ColumnFamilies families;
     private final RocksDB rocks;
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     /** The log has none: its files are deleted whole as it is cut. */
@@ -54,6 +58,13 @@ final class Database implements AutoCloseable {
     /** Writes that fit use this again, since fresh pages cost more than the copy into them. */
     private final org.rocksdb.WriteBatch keptBatch;
 
+    /** Guarded by the mark. */
+    private long flushed;
+
+    /** The tables have none. */
+    private final @Nullable LargeValues largeValues;
+
+    private boolean takesOutLargeValues;
     private boolean allSynced;
     private @Nullable RedoLog redo;
     private volatile @Nullable RedoReserve reserve;
@@ -69,12 +80,13 @@ final class Database implements AutoCloseable {
         this.mark = mark;
         seal = kind == StoreKind.LOG ? WriteAheadFile.sealOf(home) : new byte[0];
         tail = kind == StoreKind.LOG ? RedoLog.read(home, mark) : RedoLog.Tail.NONE;
-        rocks = writable
-                ? RocksDB.open(options.options(), home.toString())
-                : RocksDB.openReadOnly(options.readOnly(), home.toString());
+        families = new ColumnFamilies(
+                home, writable ? options.options() : options.readOnly(), options.passing(), writable);
+        rocks = families.rocks;
         reclaimer = writable && kind == StoreKind.TABLES
-                ? new Reclaimer(rocks, options.options().writeBufferSize())
+                ? new Reclaimer(families, options.options().writeBufferSize())
                 : null;
+        largeValues = kind == StoreKind.LOG ? new LargeValues(home) : null;
         keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
 
@@ -94,6 +106,7 @@ final class Database implements AutoCloseable {
         Database database = open(folder, kind, new RocksOptions(kind, memoryBytes), true);
         try {
             database.replay();
+            database.lend(0);
             return database;
         } catch (IOException e) {
             database.close();
@@ -112,14 +125,42 @@ final class Database implements AutoCloseable {
     private void replay() throws IOException {
         WriteBatch writes = toReplay();
         if (!writes.changes().isEmpty()) {
-            write(List.of(writes), true);
+            writeAsTheyAre(List.of(writes), true);
         }
         tail = RedoLog.Tail.NONE;
+        if (largeValues != null) {
+            largeValues.load(
+                    scan(LargeValues.LIST_START, LargeValues.LIST_END, Integer.MAX_VALUE, Integer.MAX_VALUE, null)
+                            .rows());
+        }
     }
 
     /** From now on release 0.5 must not open the folder, since it would miss writes after a power cut. */
     void useRedoLog() throws IOException {
         redo = RedoLog.open(home);
+    }
+
+    /** See {@link ColumnFamilies} for the tables, and {@link LargeValues} for the log. Only the writer may call it. */
+    void keepPassingRowsApart() throws IOException {
+        takesOutLargeValues = kind == StoreKind.LOG;
+        try {
+            if (kind == StoreKind.TABLES && !families.hasPassing()) {
+                families.addPassing(options.passing(), snapshots);
+            }
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+    }
+
+    /** Its memtables may take so much beyond its own memory. */
+    void lend(long bytes) throws IOException {
+        try {
+            if (reclaimer != null) {
+                reclaimer.trigger.lend(bytes);
+            }
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
     }
 
     /** Why RocksDB takes no more writes, if a {@link RedoReserve} has taken them in its place. */
@@ -158,8 +199,12 @@ final class Database implements AutoCloseable {
             LogRecords.checkTypes(folder);
             mark = new SyncMark(folder);
             database = new Database(folder, kind, options, mark, writable);
+            database.families.findBorders();
             return database;
         } catch (RocksDBException e) {
+            if (database != null) {
+                database.close();
+            }
             throw DamageException.from(e);
         } finally {
             if (database == null) {
@@ -178,13 +223,85 @@ final class Database implements AutoCloseable {
             if (!tail.whole() || tail.base() > rocks.getLatestSequenceNumber()) {
                 throw new DamageException(folder.resolve(RedoLog.FILE) + " is damaged, or does not continue the log");
             }
-            WriteAheadFile.checkAll(folder, seal, mark.isReliable());
+            WriteAheadFile.checkAll(folder, seal, mark.isReliable(), rocks.getLatestSequenceNumber());
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
     }
 
     void write(List<WriteBatch> batches, boolean sync) throws IOException {
+        if (largeValues == null || reserve != null) {
+            writeAsTheyAre(batches, sync);
+            return;
+        }
+        // A write that fits the redo log takes one flush there, and would take two this way.
+        boolean isLarge = takesOutLargeValues && encodedBytes(batches) > RedoLog.LARGEST_RECORD;
+        writeAsTheyAre(isLarge ? List.of(largeValues.takeFrom(batches)) : batches, sync);
+        if (deletesARange(batches) && mayDeleteFiles()) {
+            giveUp(largeValues, new LogCuts(rocks, largeValues).emptied(), new WriteBatch());
+        }
+    }
+
+    private static boolean deletesARange(List<WriteBatch> batches) {
+        return batches.stream()
+                .flatMap(batch -> batch.changes().stream())
+                .anyMatch(WriteBatch.DeleteRange.class::isInstance);
+    }
+
+    private boolean mayDeleteFiles() {
+        return reserve == null && snapshots.isEmpty();
+    }
+
+    /** The write that strikes them off the list also makes the cut durable, before any of them goes. */
+    private void giveUp(LargeValues values, List<LargeValues.Listed> files, WriteBatch rescued) throws IOException {
+        if (!files.isEmpty()) {
+            files.forEach(file -> rescued.delete(file.key()));
+            writeAsTheyAre(List.of(rescued), true);
+            if (reserve == null) {
+                values.delete(files);
+            }
+        }
+    }
+
+    /** Gives up each file of {@link LargeValues} that holds what was cut. Only the writer may call it. Returns false if it cannot now. */
+    boolean giveUpCutFiles() throws IOException {
+        if (largeValues == null) {
+            return true;
+        }
+        LogCuts cuts = new LogCuts(rocks, largeValues);
+        try {
+            for (LargeValues.Listed file : cuts.begun()) {
+                if (!mayDeleteFiles()) {
+                    return false;
+                }
+                giveUp(largeValues, List.of(file), cuts.rescue(file));
+            }
+            return true;
+        } catch (RocksDBException unreadable) {
+            // The reading of the whole log that follows reports it, and does not stop the store.
+            return false;
+        }
+    }
+
+    /** The value for what RocksDB or the redo log holds. */
+    byte[] resolve(byte[] stored) throws IOException {
+        return largeValues == null ? stored : largeValues.resolve(stored);
+    }
+
+    private <T> T keepingFiles(DatabaseSlot.Use<T> read) throws IOException {
+        if (largeValues == null) {
+            return read.apply(this);
+        }
+        Lock lock = largeValues.readLock();
+        lock.lock();
+        try {
+            return read.apply(this);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void writeAsTheyAre(List<WriteBatch> batches, boolean sync) throws IOException {
         if (reserve != null) {
             reserve.write(batches);
             return;
@@ -224,19 +341,34 @@ final class Database implements AutoCloseable {
                 rocks.syncWal();
             }
             rocks.write(kind == StoreKind.LOG ? how.setSync(sync) : how.setDisableWAL(true), joined);
-            // Read the sequence number before the flush. The reclaimer writes from another thread, and the flush may
-            // not cover its later writes.
-            long written = rocks.getLatestSequenceNumber();
             if (sync && kind == StoreKind.TABLES) {
-                try (FlushOptions flush = new FlushOptions()) {
-                    rocks.flush(flush.setWaitForFlush(true).setAllowWriteStall(true));
-                }
-            }
-            if (sync) {
-                noteSynced(written);
+                flush(true);
+            } else if (sync) {
+                noteSynced(rocks.getLatestSequenceNumber());
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
+        }
+    }
+
+    /**
+     * Makes the tables' finished writes durable. Any thread may call it.
+     *
+     * @param isUrgent false to wait first for a flush that is under way, so that no write stalls
+     */
+    void flush(boolean isUrgent) throws IOException {
+        // Other threads write too, and the flush may not cover their later writes.
+        long written = rocks.getLatestSequenceNumber();
+        try (FlushOptions flush = new FlushOptions()) {
+            rocks.flush(flush.setWaitForFlush(true).setAllowWriteStall(isUrgent), families.all());
+        } catch (RocksDBException e) {
+            throw DamageException.from(e);
+        }
+        synchronized (mark) {
+            if (written >= flushed) {
+                mark.advance(written);
+                flushed = written;
+            }
         }
     }
 
@@ -262,12 +394,14 @@ final class Database implements AutoCloseable {
 
     private void add(WriteBatch.Change change, org.rocksdb.WriteBatch to) throws RocksDBException {
         switch (change) {
-            case WriteBatch.Put put -> to.put(put.key(), put.value());
-            case WriteBatch.Delete delete -> to.delete(delete.key());
+            case WriteBatch.Put put -> to.put(families.of(put.key()), put.key(), put.value());
+            case WriteBatch.Delete delete -> to.delete(families.of(delete.key()), delete.key());
             case WriteBatch.DeleteRange range -> {
                 // RocksDB takes a backward range for an error, and only finds it after it is in the log.
                 if (Arrays.compareUnsigned(range.from(), range.to()) < 0) {
-                    to.deleteRange(range.from(), range.to());
+                    for (ColumnFamilyHandle family : families.holding(range.from(), range.to())) {
+                        to.deleteRange(family, range.from(), range.to());
+                    }
                     if (reclaimer != null) {
                         Reclaimer.note(range, to);
                     }
@@ -282,10 +416,17 @@ final class Database implements AutoCloseable {
     }
 
     List<Optional<byte[]>> get(List<byte[]> keys, long maxBytes, @Nullable Snapshot snapshot) throws IOException {
+        return keepingFiles(_ -> getEach(keys, maxBytes, snapshot));
+    }
+
+    private List<Optional<byte[]>> getEach(List<byte[]> keys, long maxBytes, @Nullable Snapshot snapshot)
+            throws IOException {
         List<Optional<byte[]>> values = new ArrayList<>(keys.size());
         try (ReadOptions how = new ReadOptions().setSnapshot(snapshot)) {
             for (long bytes = 0; values.size() < keys.size() && bytes < maxBytes; ) {
-                byte[] value = rocks.get(how, keys.get(values.size()));
+                byte[] key = keys.get(values.size());
+                byte[] stored = rocks.get(families.of(key), how, key);
+                byte[] value = stored == null ? null : resolve(stored);
                 values.add(Optional.ofNullable(value));
                 bytes += value == null ? 0 : value.length;
             }
@@ -314,27 +455,67 @@ final class Database implements AutoCloseable {
 
     /** @param snapshot null for the present. A snapshot is read whole, so its blocks are kept out of the cache. */
     Page scan(byte[] from, byte[] to, int maxRows, int maxBytes, @Nullable Snapshot snapshot) throws IOException {
-        RangeScan scan = new RangeScan(rocks, from, to, maxRows, maxBytes, snapshot);
+        return scan(from, to, null, maxRows, maxBytes, snapshot, false).orElseThrow();
+    }
+
+    Page sift(byte[] from, byte[] to, Sieve sieve, int maxRows, int maxBytes) throws IOException {
+        return scan(from, to, sieve, maxRows, maxBytes, null, false).orElseThrow();
+    }
+
+    Optional<Page> scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
+        return scan(from, to, null, maxRows, maxBytes, null, true);
+    }
+
+    Optional<Page> siftBriefly(byte[] from, byte[] to, Sieve sieve, int maxRows, int maxBytes) throws IOException {
+        return scan(from, to, sieve, maxRows, maxBytes, null, true);
+    }
+
+    /** @param briefly whether it gives nothing where it meets a gap */
+    private Optional<Page> scan(
+            byte[] from,
+            byte[] to,
+            @Nullable Sieve sieve,
+            int maxRows,
+            int maxBytes,
+            @Nullable Snapshot snapshot,
+            boolean briefly)
+            throws IOException {
+        List<StoredRow> rows = new ArrayList<>();
+        long bytes = 0;
         try {
-            while (!scan.readUntilGap(LONG_GAP)) {
-                RangeScan.Gap gap = scan.crossGap();
-                if (reclaimer != null && snapshot == null) {
-                    reclaimer.noteGap(gap);
+            for (ColumnFamilies.Part part : families.partsOf(from, to)) {
+                int bytesLeft = (int) Math.max(0, maxBytes - bytes);
+                RangeScan scan = new RangeScan(rocks, this::resolve, part, maxRows - rows.size(), bytesLeft, snapshot)
+                        .through(sieve);
+                while (!readUntilGap(scan, briefly ? SHORT_GAP : LONG_GAP)) {
+                    if (briefly) {
+                        return Optional.empty();
+                    }
+                    RangeScan.Gap gap = scan.crossGap();
+                    if (reclaimer != null && snapshot == null) {
+                        reclaimer.noteGap(gap);
+                    }
+                }
+                rows.addAll(scan.page().rows());
+                bytes += scan.bytes();
+                if (scan.page().more()) {
+                    return Optional.of(new Page(rows, true));
                 }
             }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
-        return scan.page();
+        return Optional.of(new Page(rows, false));
     }
 
-    Optional<Page> scanBriefly(byte[] from, byte[] to, int maxRows, int maxBytes) throws IOException {
-        RangeScan scan = new RangeScan(rocks, from, to, maxRows, maxBytes, null);
-        try {
-            return scan.readUntilGap(SHORT_GAP) ? Optional.of(scan.page()) : Optional.empty();
-        } catch (RocksDBException e) {
-            throw DamageException.from(e);
-        }
+    private boolean readUntilGap(RangeScan scan, int mostSkipped) throws IOException {
+        return keepingFiles(_ -> {
+            try {
+                return scan.readUntilGap(mostSkipped);
+            } catch (RocksDBException e) {
+                throw DamageException.from(e);
+            }
+        });
     }
 
     /**
@@ -348,6 +529,9 @@ final class Database implements AutoCloseable {
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
             long written = rocks.getLatestSequenceNumber();
             checkpoint.createCheckpoint(folder.toAbsolutePath().toString());
+            if (largeValues != null) {
+                largeValues.linkInto(folder);
+            }
             try (SyncMark copied = new SyncMark(folder)) {
                 copied.advance(written);
             }
@@ -356,10 +540,11 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** By the name of each file below the first level, whose files all overlap. */
+    /** By the name of each file of the usual family below the first level, whose files all overlap. */
     Map<Path, byte[]> firstKeys() {
         return rocks.getLiveFilesMetaData().stream()
-                .filter(file -> file.level() > 0)
+                .filter(file ->
+                        file.level() > 0 && Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY))
                 .collect(Collectors.toMap(Database::nameOf, LiveFileMetaData::smallestKey));
     }
 
@@ -368,16 +553,25 @@ final class Database implements AutoCloseable {
     }
 
     long fileBytesBetween(byte[] from, byte[] to) {
+        return sizeOf(from, to, SizeApproximationFlag.INCLUDE_FILES);
+    }
+
+    /** With the rows that have yet to reach a file. */
+    long bytesBetween(byte[] from, byte[] to) {
+        return sizeOf(from, to, SizeApproximationFlag.INCLUDE_FILES, SizeApproximationFlag.INCLUDE_MEMTABLES);
+    }
+
+    private long sizeOf(byte[] from, byte[] to, SizeApproximationFlag... parts) {
         try (Slice start = new Slice(from);
                 Slice end = new Slice(to)) {
-            return rocks.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+            return rocks.getApproximateSizes(List.of(new Range(start, end)), parts)[0];
         }
     }
 
     /** Returns once the files hold only the newest form of each row in the range, unless there is a snapshot. */
     void merge(byte[] from, byte[] to) throws IOException {
         try {
-            Objects.requireNonNull(reclaimer).merge(from, to);
+            Objects.requireNonNull(reclaimer).erase(from, to);
         } catch (RocksDBException e) {
             throw DamageException.from(e);
         }
@@ -410,26 +604,15 @@ final class Database implements AutoCloseable {
 
     /** Moves the log's live values to new files, if there is ample room for that. Writes go on meanwhile. */
     boolean rewriteLog(long freeBytes) {
-        try (FlushOptions flush = new FlushOptions();
-                CompactRangeOptions how = new CompactRangeOptions()) {
+        try (FlushOptions flush = new FlushOptions()) {
             if (freeBytes
                     < 2 * rocks.getLongProperty("rocksdb.total-blob-file-size")
                             + 4 * options.options().writeBufferSize()) {
                 return false;
             }
             rocks.flush(flush.setWaitForFlush(true));
-            rocks.setOptions(RocksOptions.movingValuesInMerges(true));
-            try {
-                rocks.compactRange(
-                        rocks.getDefaultColumnFamily(),
-                        null,
-                        null,
-                        how.setBottommostLevelCompaction(
-                                CompactRangeOptions.BottommostLevelCompaction.kForceOptimized));
-            } finally {
-                rocks.setOptions(RocksOptions.movingValuesInMerges(false));
-            }
-            return true;
+            Reclaimer.moveLiveValues(rocks, families.usual);
+            return largeValues == null || largeValues.awaitDeletions();
         } catch (RocksDBException e) {
             // A merge that fails also fails the next write, and is reported then.
             return false;
@@ -451,12 +634,34 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Reads every block of every file. */
+    /** Reads every block of every file, but for the values of a log. */
     void verify() throws IOException {
         try {
             rocks.verifyChecksum();
+            if (families.hasPassing()) {
+                verifyBlobFiles();
+            }
         } catch (RocksDBException e) {
             throw DamageException.from(e);
+        }
+    }
+
+    private void verifyBlobFiles() throws IOException, RocksDBException {
+        // A database that is open only to be read deletes nothing.
+        if (reclaimer != null) {
+            rocks.disableFileDeletions();
+        }
+        try {
+            for (String name : rocks.getLiveFiles(false).files) {
+                Path file = home.resolve(Path.of(name).getFileName());
+                if (BlobFile.is(file)) {
+                    BlobFile.check(file);
+                }
+            }
+        } finally {
+            if (reclaimer != null) {
+                rocks.enableFileDeletions();
+            }
         }
     }
 
@@ -468,9 +673,12 @@ final class Database implements AutoCloseable {
         }
         snapshots.forEach(this::release);
         keptBatch.close();
-        rocks.close();
+        families.close();
         options.close();
         mark.close();
+        if (largeValues != null) {
+            largeValues.close();
+        }
         if (redo != null) {
             redo.close();
         }

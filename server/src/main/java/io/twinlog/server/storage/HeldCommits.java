@@ -8,10 +8,12 @@ import io.twinlog.protocol.Table;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.StoredState;
 import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,10 +24,12 @@ import java.util.TreeMap;
 final class HeldCommits {
     private final Map<byte[], Optional<byte[]>> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final Map<Integer, Optional<Table>> tables = new HashMap<>();
+    private final Set<Long> epochs = new HashSet<>();
 
     HeldCommits(List<RedoRecord> commits) {
         WriteBatch writes = new WriteBatch();
         for (RedoRecord record : commits) {
+            epochs.add(record.commit().version().epoch());
             record.writeRows(writes);
             if (record.commit().schemaChange() instanceof SchemaChange.Edit change) {
                 change.edit().droppedIds().forEach(id -> tables.put(id, Optional.empty()));
@@ -42,7 +46,12 @@ final class HeldCommits {
     }
 
     boolean areIn(Database backup) throws IOException {
-        Schema schema = new BackupTables(backup).state().schema();
+        StoredState state = new BackupTables(backup).state();
+        // Another history may have written the same rows and more, but it began with a reset.
+        if (epochs.stream().anyMatch(epoch -> epoch != state.epoch())) {
+            return false;
+        }
+        Schema schema = state.schema();
         Set<TableRef> live = Set.copyOf(TableRef.allOf(schema));
         for (Map.Entry<byte[], Optional<byte[]>> row : rows.entrySet()) {
             int id = DiskKeys.tableOf(row.getKey());

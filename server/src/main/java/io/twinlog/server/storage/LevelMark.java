@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * An empty file whose name gives a backup's feature level. The first line cannot always do that: below level 5 it has no checksum,
- * and the command of release 0.6 must not write a level that it cannot read again.
+ * and the command of an earlier release must not write a level that it cannot read again.
  */
 final class LevelMark {
     private static final Pattern NAME = Pattern.compile("feature-level-([0-9]{1,4}).*");

@@ -24,8 +24,8 @@ import java.util.zip.CRC32C;
 final class LogRecords {
     static final int TYPE_AT = 6;
     static final int HEADER = 7;
+    static final int BLOCK = 32 << 10;
 
-    private static final int BLOCK = 32 << 10;
     private static final int LENGTH_AT = 4;
     private static final int CHECKSUM_MASK = 0xa282ead8;
     private static final Set<Integer> RECYCLED_TYPES = Set.of(5, 6, 7, 8, 11, 131);
@@ -57,7 +57,12 @@ final class LogRecords {
         }
         CRC32C checksum = new CRC32C();
         checksum.update(block.slice(at + TYPE_AT, end - at - TYPE_AT));
-        return block.getInt(at) == Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK;
+        return block.getInt(at) == masked(checksum);
+    }
+
+    /** The form in which RocksDB stores a checksum. */
+    static int masked(CRC32C checksum) {
+        return Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK;
     }
 
     /** Throws a {@link DamageException} if RocksDB would never finish opening the database. */

@@ -34,7 +34,12 @@ final class PartialCheckpoint implements AutoCloseable {
         RocksLibrary.load();
         LogRecords.checkTypes(folder);
         try (RocksOptions options = new RocksOptions(StoreKind.TABLES, MEMORY_BYTES, false);
-                RocksDB rocks = RocksDB.open(options.options().setDisableAutoCompactions(true), folder.toString())) {
+                ColumnFamilies families = new ColumnFamilies(
+                        folder,
+                        options.options().setDisableAutoCompactions(true),
+                        options.passing().setDisableAutoCompactions(true),
+                        true)) {
+            RocksDB rocks = families.rocks;
             byte[] end = firstMissingKey(rocks, folder)
                     .filter(key -> key[0] != StoreKeys.STORE)
                     .orElse(ROWS_END);

@@ -3,11 +3,14 @@ package io.twinlog.server.storage;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.Store.Page;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -29,7 +32,14 @@ final class RangeScan {
         }
     }
 
+    /** Gives the value for what RocksDB holds. */
+    interface Resolver {
+        byte[] resolve(byte[] stored) throws IOException;
+    }
+
     private final RocksDB rocks;
+    private final Resolver values;
+    private final ColumnFamilyHandle family;
     private final byte[] to;
     private final boolean descends;
     private final int maxRows;
@@ -38,30 +48,53 @@ final class RangeScan {
     private final List<StoredRow> rows = new ArrayList<>();
 
     private byte[] next;
+    /** The key after which to go on, if that is further than {@link #next}. */
+    private byte @Nullable [] lastRead;
+
     private long bytes;
     private boolean more;
+    private @Nullable Sieve sieve;
 
-    RangeScan(RocksDB rocks, byte[] from, byte[] to, int maxRows, int maxBytes, @Nullable Snapshot snapshot) {
+    RangeScan(
+            RocksDB rocks,
+            Resolver values,
+            ColumnFamilies.Part part,
+            int maxRows,
+            int maxBytes,
+            @Nullable Snapshot snapshot) {
         this.rocks = rocks;
-        this.next = from;
-        this.to = to;
-        this.descends = Store.descends(from, to);
+        this.values = values;
+        this.family = part.family();
+        this.next = part.from();
+        this.to = part.to();
+        this.descends = Store.descends(next, to);
         this.maxRows = maxRows;
         this.maxBytes = maxBytes;
         this.snapshot = snapshot;
     }
 
+    RangeScan through(@Nullable Sieve value) {
+        sieve = value;
+        return this;
+    }
+
     /** Returns true if the page is complete, and false if it has come to a gap of more deleted rows than this. */
-    boolean readUntilGap(int mostSkipped) throws RocksDBException {
-        int rowsBefore = rows.size();
+    boolean readUntilGap(int mostSkipped) throws IOException, RocksDBException {
+        if (Sieve.isPast(next, to, descends)) {
+            return true;
+        }
         try (Slice start = new Slice(next);
                 Slice end = new Slice(to);
                 ReadOptions how = options(start, end).setMaxSkippableInternalKeys(mostSkipped);
-                RocksIterator cursor = rocks.newIterator(how)) {
-            for (seek(cursor); cursor.isValid() && rows.size() < maxRows && bytes < maxBytes; advance(cursor)) {
-                StoredRow row = new StoredRow(cursor.key(), cursor.value());
+                RocksIterator cursor = rocks.newIterator(family, how)) {
+            seek(cursor);
+            while (cursor.isValid() && rows.size() < maxRows && bytes < maxBytes) {
+                StoredRow row = new StoredRow(cursor.key(), values.resolve(cursor.value()));
                 rows.add(row);
                 bytes += row.key().length + row.value().length;
+                if (!moveOn(cursor, row.key())) {
+                    return true;
+                }
             }
             // An iterator that meets an error just ends, so its status must be checked.
             cursor.status();
@@ -71,13 +104,39 @@ final class RangeScan {
             if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
                 throw e;
             }
-            if (rows.size() > rowsBefore) {
-                next = descends
-                        ? rows.getLast().key()
-                        : Keys.successor(rows.getLast().key());
+            if (lastRead != null) {
+                next = descends ? lastRead : Keys.successor(lastRead);
+                lastRead = null;
             }
             return false;
         }
+    }
+
+    /** Goes to the next row that the sieve does not skip. Returns false if it skips all the rest. */
+    private boolean moveOn(RocksIterator cursor, byte[] key) {
+        byte[] bound = sieve == null ? null : sieve.skipFrom(key, descends);
+        lastRead = bound == null ? key : null;
+        if (bound != null && Sieve.isPast(bound, to, descends)) {
+            return false;
+        }
+        next = bound == null ? next : bound;
+        advance(cursor);
+        // A step costs a small part of a seek, and is often enough.
+        if (bound != null && cursor.isValid() && isSkipped(cursor.key(), bound)) {
+            if (descends) {
+                cursor.seekForPrev(bound);
+            } else {
+                cursor.seek(bound);
+            }
+            if (descends && cursor.isValid() && isSkipped(cursor.key(), bound)) {
+                cursor.prev();
+            }
+        }
+        return true;
+    }
+
+    private boolean isSkipped(byte[] key, byte[] bound) {
+        return Sieve.isSkipped(key, key.length, bound, descends);
     }
 
     /** Goes on to the first row after the gap, however long that takes. */
@@ -85,7 +144,7 @@ final class RangeScan {
         try (Slice start = new Slice(next);
                 Slice end = new Slice(to);
                 ReadOptions how = options(start, end);
-                RocksIterator cursor = rocks.newIterator(how)) {
+                RocksIterator cursor = rocks.newIterator(family, how)) {
             seek(cursor);
             cursor.status();
             byte[] before = next;
@@ -113,6 +172,10 @@ final class RangeScan {
     private ReadOptions options(Slice start, Slice end) {
         ReadOptions how = new ReadOptions().setSnapshot(snapshot).setFillCache(snapshot == null);
         return descends ? how.setIterateLowerBound(end).setIterateUpperBound(start) : how.setIterateUpperBound(end);
+    }
+
+    long bytes() {
+        return bytes;
     }
 
     Page page() {

@@ -5,6 +5,7 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.transactions.state.ChangeLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -12,6 +13,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
@@ -41,6 +44,7 @@ final class Reclaimer implements AutoCloseable {
 
     final MergeTrigger trigger;
 
+    private final ColumnFamilies families;
     private final RocksDB rocks;
     private final BlockingQueue<RangeScan.Gap> gaps = new ArrayBlockingQueue<>(MOST_GAPS);
     private final ScheduledExecutorService thread =
@@ -48,9 +52,10 @@ final class Reclaimer implements AutoCloseable {
 
     private int periodsWaited;
 
-    Reclaimer(RocksDB rocks, long memtableBytes) {
-        this.rocks = rocks;
-        this.trigger = new MergeTrigger(rocks, memtableBytes);
+    Reclaimer(ColumnFamilies families, long memtableBytes) {
+        this.families = families;
+        this.rocks = families.rocks;
+        this.trigger = new MergeTrigger(families, memtableBytes);
         var _ = thread.scheduleWithFixedDelay(this::tryToReclaim, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -92,7 +97,10 @@ final class Reclaimer implements AutoCloseable {
         }
         try (FlushOptions flush = new FlushOptions();
                 WriteOptions how = new WriteOptions()) {
-            rocks.flush(flush.setWaitForFlush(true));
+            rocks.flush(flush.setWaitForFlush(true), families.all());
+            if (!notes.stream().allMatch(Reclaimer::isCut)) {
+                erasePassedValues();
+            }
             // Rows pass through the engine's outbox on their way to their table.
             merge(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS});
             for (byte[] note : notes) {
@@ -103,7 +111,7 @@ final class Reclaimer implements AutoCloseable {
             // The list of files has the first and last key of each that it ever had. This flush begins a new list.
             rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(true));
             try {
-                rocks.flush(flush);
+                rocks.flush(flush, families.all());
             } finally {
                 rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(false));
             }
@@ -119,6 +127,16 @@ final class Reclaimer implements AutoCloseable {
         return from.length > 0 && from[0] == StoreKeys.CHANGES;
     }
 
+    /** Whole segments of the change log take their blob files with them. */
+    private static boolean isCut(byte[] note) {
+        return isOfChangeLog(note) && startsSegment(rangeIn(note).readBytes());
+    }
+
+    private static boolean startsSegment(byte[] key) {
+        ByteSource afterKind = new ByteSource(key, 1, key.length - 1);
+        return afterKind.remaining() == 2 * Integer.BYTES && (int) afterKind.readLong() == ChangeLog.COMMITS;
+    }
+
     private void closeGaps() throws RocksDBException {
         for (RangeScan.Gap gap : List.copyOf(gaps)) {
             merge(gap.from(), gap.to());
@@ -126,11 +144,42 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    void merge(byte[] from, byte[] to) throws RocksDBException {
+    /** Leaves in the files only the newest form of each row in the range, unless there is a snapshot. */
+    synchronized void erase(byte[] from, byte[] to) throws RocksDBException {
+        merge(from, to);
+        if (families.holding(from, to).size() > 1) {
+            erasePassedValues();
+        }
+    }
+
+    private void erasePassedValues() throws RocksDBException {
+        for (ColumnFamilyHandle family : families.passing()) {
+            moveLiveValues(rocks, family);
+        }
+    }
+
+    /** A merge leaves blob files as they are, unless it is told to write all their live values anew. */
+    static void moveLiveValues(RocksDB rocks, ColumnFamilyHandle family) throws RocksDBException {
+        rocks.setOptions(family, RocksOptions.movingValuesInMerges(true));
+        try {
+            merge(rocks, family, null, null);
+        } finally {
+            rocks.setOptions(family, RocksOptions.movingValuesInMerges(false));
+        }
+    }
+
+    private void merge(byte[] from, byte[] to) throws RocksDBException {
+        for (ColumnFamilyHandle family : families.holding(from, to)) {
+            merge(rocks, family, from, to);
+        }
+    }
+
+    private static void merge(RocksDB rocks, ColumnFamilyHandle family, byte @Nullable [] from, byte @Nullable [] to)
+            throws RocksDBException {
         try (CompactRangeOptions how = new CompactRangeOptions()) {
             // Otherwise a file that holds only deletes may be moved to the last level as it is.
             how.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-            rocks.compactRange(rocks.getDefaultColumnFamily(), from, to, how);
+            rocks.compactRange(family, from, to, how);
         }
     }
 

@@ -30,7 +30,7 @@ final class RedoLog implements AutoCloseable {
     static final int PAGE = 4096;
 
     /** A larger write is cheaper to flush twice than to write twice. */
-    private static final int LARGEST_RECORD = 128 << 10;
+    static final int LARGEST_RECORD = 128 << 10;
 
     // Each sector begins with its record's base, start, length and checksum, and ends with its own checksum.
     private static final int START_AT = 8;

@@ -37,9 +37,11 @@ final class RedoneRows {
     }
 
     Optional<byte[]> get(byte[] key) throws IOException {
-        return written.containsKey(key) || deleted.stream().anyMatch(range -> covers(range, key))
-                ? written.getOrDefault(key, Optional.empty())
-                : database.get(List.of(key), Long.MAX_VALUE).getFirst();
+        if (!written.containsKey(key) && deleted.stream().noneMatch(range -> covers(range, key))) {
+            return database.get(List.of(key), Long.MAX_VALUE).getFirst();
+        }
+        Optional<byte[]> stored = written.getOrDefault(key, Optional.empty());
+        return stored.isEmpty() ? stored : Optional.of(database.resolve(stored.get()));
     }
 
     List<Optional<byte[]>> get(List<byte[]> keys) throws IOException {

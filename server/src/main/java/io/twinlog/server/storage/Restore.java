@@ -61,13 +61,18 @@ public final class Restore {
         try (Database restored = open(folder.path(), StoreKind.TABLES)) {
             if (!new HeldCommits(source.presumedCommits()).areIn(restored)) {
                 throw new IOException(source.fullBackup()
-                        + " and the commits up to this point are of different histories. Take it out of the folder");
+                        + " and the commits up to this point may be of different histories. Restore it by itself,"
+                        + " or take it out of the folder");
             }
+            PairedTables paired = new PairedTables(restored);
             lastEpoch = new BackupTables(restored).redo(source);
+            paired.check(epochAbove);
             // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
             restored.write(
                     List.of(Provenance.setOrigin(UUID.randomUUID().toString()).delete(Disputes.KEY)), true);
-            hasCredentials = new BackupTables(restored).holdCredentials();
+            BackupTables redone = new BackupTables(restored);
+            redone.forgetBackups();
+            hasCredentials = redone.holdCredentials();
         }
         // The node knows only the full backup's epoch, and the clock is normally far above any later one.
         boolean goesByClock = epochAbove == 0 && lastEpoch < System.currentTimeMillis();

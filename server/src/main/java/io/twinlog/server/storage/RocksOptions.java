@@ -27,6 +27,9 @@ final class RocksOptions implements AutoCloseable {
     private static final int FILTER_BITS_PER_KEY = 10;
     private static final int SMALLEST_BLOB_BYTES = 64;
 
+    /** A blob takes about 70 bytes beside its own, and a read of the disk for itself. */
+    private static final int SMALLEST_PASSING_BLOB_BYTES = 256;
+
     /** Twice the longest key. An index has a key for each block, and would otherwise be as large as the rows. */
     private static final int BLOCK_BYTES = 2 * Limits.KEY_BYTES;
 
@@ -44,6 +47,7 @@ final class RocksOptions implements AutoCloseable {
     private final Filter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final SstPartitionerFactory byFirstByte = new SstPartitionerFixedPrefixFactory(1);
     private final Options options;
+    private final ColumnFamilyOptions passing;
 
     RocksOptions(StoreKind kind, long memoryBytes) {
         this(kind, memoryBytes, true);
@@ -105,7 +109,18 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(3)
                 .setStatsDumpPeriodSec(0)
-                .setStatsPersistPeriodSec(0);
+                .setStatsPersistPeriodSec(0)
+                // The tables have no write-ahead log, so a crash must find both of their families at the same write.
+                .setAtomicFlush(kind == StoreKind.TABLES);
+        // Its keys are few and small, and each flush of them overlaps the last. Its values are deleted in their order.
+        passing = new ColumnFamilyOptions(options)
+                .setTableFormatConfig(tables.setFilterPolicy(null).setPartitionFilters(false))
+                .setMemtableWholeKeyFiltering(false)
+                .setMemtablePrefixBloomSizeRatio(0)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(SMALLEST_PASSING_BLOB_BYTES)
+                .setMaxBytesForLevelBase(memtableBytes)
+                .setTargetFileSizeBase(memtableBytes / 4);
     }
 
     /** With room for thousands, every file stays open, which spares each read a look-up. */
@@ -150,6 +165,11 @@ final class RocksOptions implements AutoCloseable {
         return options;
     }
 
+    /** For the second of the {@link ColumnFamilies}. */
+    ColumnFamilyOptions passing() {
+        return passing;
+    }
+
     /**
      * With no limit on open files, RocksDB may open a folder in its "compacted" mode, which reports every value in a blob
      * file as absent (its issue 12503).
@@ -160,6 +180,7 @@ final class RocksOptions implements AutoCloseable {
 
     @Override
     public void close() {
+        passing.close();
         options.close();
         filter.close();
         byFirstByte.close();

@@ -146,7 +146,9 @@ final class Salvage implements AutoCloseable {
             opened.getLast().verify();
             if (kind == StoreKind.LOG) {
                 // Verifying skips the files that hold a log's values.
-                var _ = headOf(new RedoneRows(opened.getLast()));
+                RedoneRows rows = new RedoneRows(opened.getLast());
+                var _ = headOf(rows);
+                LargeValues.check(path, rows.scan(LargeValues.LIST_START, LargeValues.LIST_END, Integer.MAX_VALUE));
             }
             return new Candidate(path, new RedoneRows(opened.getLast()), true);
         } catch (DamageException damage) {

@@ -19,18 +19,15 @@ final class WriteAheadFile {
 
     private static final int SECTOR = 512;
 
-    // Records of these types begin a batch: a sequence number of eight bytes, a count of four, and the first item's
-    // kind.
-    private static final int WHOLE_BATCH = 1;
-    private static final int START_OF_BATCH = 2;
     private static final int FIRST_ITEM_AT = LogRecords.HEADER + 12;
-    private static final int LOG_DATA = 3;
     /** After the kind comes the item's length, in one byte. */
     private static final int SEAL_AT = FIRST_ITEM_AT + 2;
 
     private enum Harm {
         NONE,
         ZEROS,
+        /** A record runs past the end of the file, and so do the items of its batch. Whatever follows its start lies within them. */
+        TORN,
         /** A record runs past the end of its block, as it also does if its length is damaged. */
         CUT,
         GARBLED
@@ -40,10 +37,13 @@ final class WriteAheadFile {
 
     private final byte[] seal;
     private final boolean markIsReliable;
+    private final long recovered;
+    private final LoggedBatch batch = new LoggedBatch();
     private Harm first = Harm.NONE;
     private boolean proven;
 
-    private WriteAheadFile(byte[] seal, boolean markIsReliable) {
+    private WriteAheadFile(byte[] seal, boolean markIsReliable, long recovered) {
+        this.recovered = recovered;
         this.seal = seal;
         this.markIsReliable = markIsReliable;
     }
@@ -64,9 +64,11 @@ final class WriteAheadFile {
         batch.putLogData(seal);
     }
 
-    static void checkAll(Path database, byte[] seal, boolean markIsReliable) throws IOException {
+    /** @param recovered the number of the last write that RocksDB has read */
+    static void checkAll(Path database, byte[] seal, boolean markIsReliable, long recovered) throws IOException {
         for (Path file : Folders.list(database)) {
-            if (file.toString().endsWith(".log") && new WriteAheadFile(seal, markIsReliable).isDamaged(file)) {
+            if (file.toString().endsWith(".log")
+                    && new WriteAheadFile(seal, markIsReliable, recovered).isDamaged(file)) {
                 throw new DamageException(file + " has a bad record that no power cut explains");
             }
         }
@@ -80,6 +82,9 @@ final class WriteAheadFile {
     private boolean showsDamage(ByteBuffer block) {
         for (int at = 0; at + LogRecords.HEADER <= block.limit(); ) {
             int end = LogRecords.endOf(block, at);
+            if (first == Harm.NONE && !markIsReliable) {
+                batch.add(block, at);
+            }
             if (!LogRecords.isSound(block, at)) {
                 first = first == Harm.NONE ? harmOf(block, at, end) : first;
                 at++;
@@ -94,13 +99,13 @@ final class WriteAheadFile {
 
     private boolean followsSync(ByteBuffer block, int at, int end) {
         int type = block.get(at + LogRecords.TYPE_AT);
-        return (type == WHOLE_BATCH || type == START_OF_BATCH)
+        return (type == LoggedBatch.WHOLE || type == LoggedBatch.START)
                 && at + SEAL_AT + SEAL_BYTES <= end
-                && block.get(at + FIRST_ITEM_AT) == LOG_DATA
+                && block.get(at + FIRST_ITEM_AT) == LoggedBatch.LOG_DATA
                 && block.slice(at + SEAL_AT, SEAL_BYTES).equals(ByteBuffer.wrap(seal));
     }
 
-    private static Harm harmOf(ByteBuffer block, int at, int end) {
+    private Harm harmOf(ByteBuffer block, int at, int end) {
         for (int from = at; from < Math.min(end, block.limit()); ) {
             int to = Math.min(block.limit(), from - from % SECTOR + SECTOR);
             if (IntStream.range(from, to).allMatch(index -> block.get(index) == 0)) {
@@ -108,6 +113,9 @@ final class WriteAheadFile {
             }
             from = to;
         }
-        return end > block.limit() ? Harm.CUT : Harm.GARBLED;
+        if (end <= block.limit()) {
+            return Harm.GARBLED;
+        }
+        return end <= LogRecords.BLOCK && batch.isCutShort(recovered) ? Harm.TORN : Harm.CUT;
     }
 }

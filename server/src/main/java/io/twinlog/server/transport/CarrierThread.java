@@ -1,12 +1,17 @@
 package io.twinlog.server.transport;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /** A thread, and the workers that are on it for now. */
 final class CarrierThread {
+    /** After this long with its workers, it looks at the sockets and the log again. See journal/latency-at-high-rates.md. */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
     final Loop thread;
     private final List<WorkerSlot> posts = new ArrayList<>();
     private final AtomicBoolean woken = new AtomicBoolean();
@@ -88,6 +93,12 @@ final class CarrierThread {
     private long passWorkers(long nowNanos) {
         long sleep = Long.MAX_VALUE;
         for (int i = posts.size() - 1; i >= 0; i--) {
+            int passed = posts.size() - 1 - i;
+            if (passed > 0 && System.nanoTime() - nowNanos > SLICE_NANOS) {
+                // Those that have not had their turn go first in the next pass.
+                Collections.rotate(posts, passed);
+                return 0;
+            }
             WorkerSlot post = posts.get(i);
             long wait = post.waitNanos(nowNanos);
             sleep = Math.min(sleep, wait > 0 ? wait : post.pass(onBacklog));

@@ -27,6 +27,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
 
     private final Channel channel;
     private final WorkerSlot post;
+    private final String address;
 
     /** What was read before the move. */
     private final List<ByteBuf> early = new ArrayList<>(1);
@@ -40,6 +41,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     ClientChannel(Channel channel, WorkerSlot post) {
         this.channel = channel;
         this.post = post;
+        this.address = Sockets.remoteAddressOf(channel);
     }
 
     /** Call this once the handler is in the pipeline. */
@@ -88,6 +90,11 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     private void releaseEarly() {
         early.forEach(ByteBuf::release);
         early.clear();
+    }
+
+    @Override
+    public String address() {
+        return address;
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.twinlog.server.security.Tls;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes connections to other nodes. */
 final class Dialer implements AutoCloseable {
-    /** This is under the second that TCP waits before it tries again, so a healed cut is found sooner. */
-    private static final int CONNECT_MILLIS = 500;
+    /** For a connection that is tried only once. */
+    private static final Duration CONNECT_TIME = Duration.ofMillis(1500);
 
     enum Result {
         ACCEPTED,
@@ -55,6 +56,15 @@ final class Dialer implements AutoCloseable {
     }
 
     void dial(String seat, EventLoop thread, Function<Channel, ChannelHandler> handler, Consumer<Result> done) {
+        dial(seat, CONNECT_TIME, thread, handler, done);
+    }
+
+    void dial(
+            String seat,
+            Duration timeout,
+            EventLoop thread,
+            Function<Channel, ChannelHandler> handler,
+            Consumer<Result> done) {
         resolvers.execute(() -> {
             Address address;
             InetSocketAddress resolved;
@@ -69,7 +79,9 @@ final class Dialer implements AutoCloseable {
                 done.accept(Result.NO_ANSWER);
                 return;
             }
-            ChannelFuture attempt = bootstrap(address, thread, handler).connect(resolved);
+            ChannelFuture attempt = bootstrap(address, thread, handler)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
+                    .connect(resolved);
             attempt.addListener(_ -> {
                 if (!attempt.isSuccess()) {
                     Addresses.noteFailure(resolved);
@@ -85,7 +97,6 @@ final class Dialer implements AutoCloseable {
                 .channel(Sockets.channel())
                 .disableResolver()
                 .option(ChannelOption.ALLOCATOR, KeptBuffers.SHARED)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 // A close then drops what is unsent, and does not leave it to arrive late on a healed path.
                 .option(ChannelOption.SO_LINGER, 0)
                 .handler(new ChannelInitializer<>() {

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.Future;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,12 @@ final class HandshakeQueue {
 
     private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** About what a handshake and its session cost. They cannot be timed, since they are spread over three threads. */
+    static final long COST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** So many may begin at once however busy the node is, so only a crowd ever waits. */
+    static final int BURST = 256;
+
     private record Waiter(long since, Runnable begin) {}
 
     private final EventExecutor thread;
@@ -26,12 +33,20 @@ final class HandshakeQueue {
     private final SequencedMap<Channel, Waiter> waiting = new LinkedHashMap<>();
     private final SequencedMap<Channel, Long> inProgressSince = new LinkedHashMap<>();
     private @Nullable Future<?> nextTurn;
+    private BackgroundShare.@Nullable Job job;
+    private BooleanSupplier isUrgent = () -> true;
 
     /** @param stallNanos after this long, a handshake in progress is closed if another needs its place */
     HandshakeQueue(EventExecutor thread, int mostInProgress, long stallNanos) {
         this.thread = thread;
         this.mostInProgress = mostInProgress;
         this.stallNanos = stallNanos;
+    }
+
+    /** From now on it begins handshakes only as background work, unless they are urgent. */
+    void pace(BackgroundShare share, BooleanSupplier urgency) {
+        job = share.newJob(BackgroundShare.Work.STANDBY_HANDSHAKES);
+        isUrgent = urgency;
     }
 
     void add(Channel channel, Runnable begin) {
@@ -56,7 +71,8 @@ final class HandshakeQueue {
     private void turn() {
         nextTurn = null;
         long now = thread.ticker().nanoTime();
-        if (waiting.isEmpty() || !makeRoom(now)) {
+        BackgroundShare.Job payer = isUrgent.getAsBoolean() ? null : job;
+        if (waiting.isEmpty() || (payer != null && !payer.mayRun()) || !makeRoom(now)) {
             scheduleTurn(RECHECK_NANOS);
             return;
         }
@@ -65,6 +81,9 @@ final class HandshakeQueue {
         inProgressSince.put(next.getKey(), now);
         scheduleTurn(0);
         next.getValue().begin.run();
+        if (payer != null) {
+            payer.charge(COST_NANOS);
+        }
     }
 
     private boolean makeRoom(long now) {

@@ -12,6 +12,7 @@ import io.twinlog.server.security.Tls;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The TLS handshakes of one accepting thread. Other nodes have a queue of their own, so no crowd of clients delays them. */
 final class Handshakes {
@@ -34,6 +35,10 @@ final class Handshakes {
         clients = new HandshakeQueue(thread, Math.ceilDiv(MOST_OF_CLIENTS, threads), CLIENT_STALL_NANOS);
         // Anybody can ask for this queue, but real peers never fill it. So they need not wait for those that stall.
         peers = new HandshakeQueue(thread, Math.ceilDiv(MOST_OF_PEERS, threads), 0);
+    }
+
+    void pace(BackgroundShare share, BooleanSupplier isUrgent) {
+        clients.pace(share, isUrgent);
     }
 
     /** Puts TLS at the head of the pipeline once the other end has sent its ClientHello and its turn has come. */

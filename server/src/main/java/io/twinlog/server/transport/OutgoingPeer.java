@@ -26,31 +26,43 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long RECEIPT_DUE_NANOS = IncomingPeer.RECEIPT_GAP_NANOS * 9 / 8;
 
     private static final int FLUSH_BYTES = 256 << 10;
-    private static final long SILENCE_MILLIS = 1000;
-    /** A first TLS handshake, between two JVMs that have just started, is slow. */
-    private static final long TLS_HELLO_MILLIS = 3000;
 
     /** These are called on the connection's thread. */
     interface Events {
         void onOpen(OutgoingPeer connection);
 
-        void onEnded(boolean closedByPeer);
+        void onEnded(boolean closedByPeer, boolean timedOut);
     }
 
     private final Channel channel;
     private final PeerHello hello;
     private final EventLoop home;
     private final Events events;
+    private final ConnectionTimeouts timeouts;
+    private final int earlierTimeouts;
+    private final long madeAt = System.nanoTime();
     private final AtomicLong comingBytes = new AtomicLong();
 
     private final Deque<ByteBuf> waiting = new ArrayDeque<>();
     private boolean greeted;
     private boolean abandoned;
     private long receiptAt;
+    private long owedSince;
     private @Nullable Future<?> giveUp;
 
-    /** @param home the thread that writes to it once it is open */
-    OutgoingPeer(Channel channel, PeerHello hello, EventLoop home, Events events) {
+    /**
+     * @param home the thread that writes to it once it is open
+     * @param earlierTimeouts how many attempts in a row have had no answer
+     */
+    OutgoingPeer(
+            Channel channel,
+            PeerHello hello,
+            EventLoop home,
+            Events events,
+            ConnectionTimeouts timeouts,
+            int earlierTimeouts) {
+        this.timeouts = timeouts;
+        this.earlierTimeouts = earlierTimeouts;
         this.channel = channel;
         this.hello = hello;
         this.home = home;
@@ -61,16 +73,27 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     public void channelActive(ChannelHandlerContext context) {
         channel.closeFuture().addListener(_ -> onClosed());
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
-        awaitReceipt(channel.pipeline().get(SslHandler.class) == null ? SILENCE_MILLIS : TLS_HELLO_MILLIS);
+        owedSince = System.nanoTime();
+        after(timeouts.helloNanos(earlierTimeouts, channel.pipeline().get(SslHandler.class) != null), this::abandon);
     }
 
-    private void awaitReceipt(long millis) {
-        giveUp = channel.eventLoop().schedule(this::abandon, millis, TimeUnit.MILLISECONDS);
+    private void after(long nanos, Runnable action) {
+        giveUp = channel.eventLoop().schedule(action, nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void abandonIfOverdue() {
+        long left = timeouts.receiptNanos(owedSince) - (System.nanoTime() - owedSince);
+        if (left > 0) {
+            after(left, this::abandonIfOverdue);
+        } else {
+            abandon();
+        }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf receipts) {
         receiptAt = System.nanoTime();
+        timeouts.onReceipt(receiptAt);
         if (giveUp != null) {
             giveUp.cancel(false);
             giveUp = null;
@@ -90,6 +113,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
             throw new MalformedException("it does not speak version " + PeerHello.VERSION + " of the nodes' protocol");
         }
         greeted = true;
+        timeouts.onGreeted(owedSince - madeAt, receiptAt - owedSince);
         if (home.inEventLoop()) {
             events.onOpen(this);
         } else {
@@ -120,7 +144,8 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         comingBytes.addAndGet(framedBytes - messageBytes);
         feedChannel();
         if (giveUp == null && System.nanoTime() - receiptAt >= RECEIPT_DUE_NANOS) {
-            awaitReceipt(SILENCE_MILLIS);
+            owedSince = System.nanoTime();
+            after(timeouts.leastReceiptNanos(), this::abandonIfOverdue);
         }
     }
 
@@ -147,7 +172,9 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void abandon() {
         abandoned = true;
-        close();
+        timeouts.onTimeout();
+        // After a plain close the kernel would go on sending what is queued, in the way of the next connection.
+        Sockets.reset(channel);
     }
 
     void close() {
@@ -157,6 +184,6 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     private void onClosed() {
         waiting.forEach(ByteBuf::release);
         waiting.clear();
-        events.onEnded(greeted && !abandoned);
+        events.onEnded(greeted && !abandoned, abandoned);
     }
 }

@@ -4,8 +4,10 @@ import io.netty.channel.EventLoop;
 import io.twinlog.ports.Lane;
 import io.twinlog.ports.PeerNetwork;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class PeerLink {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final PeerFrameEncoder encoder;
     private final PeerWriter writer;
+    private final ConnectionTimeouts timeouts;
 
     private final ArrayDeque<List<ByteBuffer>> queue = new ArrayDeque<>();
     private long queuedBytes;
@@ -39,8 +42,16 @@ final class PeerLink {
     private boolean inDoubt;
 
     private long redialMillis = REDIAL_MILLIS;
+    private int timeoutsInARow;
 
-    PeerLink(Shared shared, String address, Lane lane, PeerFrameEncoder encoder, PeerWriter writer) {
+    PeerLink(
+            Shared shared,
+            String address,
+            Lane lane,
+            PeerFrameEncoder encoder,
+            PeerWriter writer,
+            ConnectionTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.shared = shared;
         this.address = address;
         this.encoder = encoder;
@@ -75,6 +86,15 @@ final class PeerLink {
         }
     }
 
+    /** All lanes to the address share them. */
+    ConnectionTimeouts timeouts() {
+        return timeouts;
+    }
+
+    Optional<OutgoingPeer> connection() {
+        return Optional.ofNullable(connection);
+    }
+
     private void clearQueue() {
         queue.clear();
         queuedBytes = 0;
@@ -84,15 +104,19 @@ final class PeerLink {
         if (connection == null && !dialing && !forgotten) {
             dialing = true;
             Attempt attempt = new Attempt();
+            int earlierTimeouts = timeoutsInARow;
             shared.dialer()
                     .dial(
                             address,
+                            Duration.ofNanos(timeouts.connectNanos(earlierTimeouts)),
                             shared.dialThread(),
                             channel -> new OutgoingPeer(
                                     channel,
                                     new PeerHello(lane, id, shared.admission().pass(false)),
                                     writer.thread(),
-                                    attempt),
+                                    attempt,
+                                    timeouts,
+                                    earlierTimeouts),
                             attempt::onDialed);
         }
     }
@@ -111,6 +135,7 @@ final class PeerLink {
 
         void onDialed(Dialer.Result result) {
             shared.loop().execute(() -> {
+                timeoutsInARow += result == Dialer.Result.NO_ANSWER ? 1 : 0;
                 if (result != Dialer.Result.ACCEPTED) {
                     inDoubt = false;
                     redialMillis = REDIAL_MILLIS;
@@ -131,6 +156,7 @@ final class PeerLink {
                     opened.close();
                 } else {
                     connection = opened;
+                    timeoutsInARow = 0;
                     dialing = false;
                     inDoubt = false;
                     redialMillis = REDIAL_MILLIS;
@@ -140,8 +166,9 @@ final class PeerLink {
         }
 
         @Override
-        public void onEnded(boolean closedByPeer) {
+        public void onEnded(boolean closedByPeer, boolean timedOut) {
             shared.loop().execute(() -> {
+                timeoutsInARow += timedOut ? 1 : 0;
                 end();
                 if (closedByPeer && !forgotten && lane == Lane.CONTROL) {
                     shared.listener().onClosed(address);

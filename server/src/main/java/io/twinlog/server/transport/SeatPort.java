@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on a seat's address, and tells nodes from clients by the first four bytes that they send. */
@@ -61,6 +62,14 @@ public final class SeatPort implements AutoCloseable {
         if (tls != null) {
             acceptors.forEach(thread -> handshakes.put(thread, new Handshakes(thread, tls, ACCEPTORS)));
         }
+    }
+
+    /**
+     * Makes clients' handshakes background work, except while the node is the lock manager or an heir. An heir that
+     * lacked its clients' connections would have to make them all in the failover. Call this before it listens.
+     */
+    public void paceHandshakes(BackgroundShare share, BooleanSupplier isUrgent) {
+        handshakes.values().forEach(ofThread -> ofThread.pace(share, isUrgent));
     }
 
     /** Returns the address that it listens on. */

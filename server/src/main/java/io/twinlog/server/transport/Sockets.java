@@ -20,6 +20,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 
@@ -96,7 +98,7 @@ public final class Sockets {
     }
 
     /** Otherwise the kernel holds megabytes for each client that does not read, and the node never learns of it. */
-    static void limitUnsent(Channel channel) {
+    public static void limitUnsent(Channel channel) {
         if (EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_BYTES);
         }
@@ -114,5 +116,10 @@ public final class Sockets {
     /** Netty's futures need no reader when the connection's own events tell the outcome. */
     static void close(Channel channel) {
         var _ = channel.close();
+    }
+
+    /** Empty for a channel that has none. */
+    public static String remoteAddressOf(Channel channel) {
+        return channel.remoteAddress() instanceof InetSocketAddress remote ? NetUtil.toSocketAddressString(remote) : "";
     }
 }

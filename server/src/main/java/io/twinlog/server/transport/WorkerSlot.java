@@ -26,7 +26,6 @@ final class WorkerSlot {
     /** After this many tasks the worker gets its pass, however many more are waiting. */
     private static final int TASKS_PER_PASS = 4096;
 
-    private static final int BATCHES_PER_PASS = 4;
     private static final int READS_PER_BATCH = 16;
 
     final AtomicInteger connections = new AtomicInteger();
@@ -146,7 +145,7 @@ final class WorkerSlot {
             long sleep = runBatch();
             // With one batch for each round of the sockets, a crowd would leave the thread little time for anything but
             // reading.
-            int batches = Math.max(BATCHES_PER_PASS, readsSincePass / READS_PER_BATCH);
+            int batches = readsSincePass / READS_PER_BATCH;
             if (sleep == 0) {
                 onBacklog.run();
             }

@@ -59,7 +59,22 @@ final class ScratchStore implements Store {
 
     @Override
     public void snapshot(Consumer<Snapshot> done) {
-        throw notRehearsed();
+        ScratchStore copy = new ScratchStore(later);
+        copy.rows.putAll(rows);
+        later.execute(() -> done.accept(new Snapshot() {
+            @Override
+            public void scan(byte[] from, byte[] to, int maxRows, int maxBytes, Consumer<Page> read) {
+                copy.scan(from, to, maxRows, maxBytes, read);
+            }
+
+            @Override
+            public void getLeading(List<byte[]> keys, int maxBytes, Consumer<List<Optional<byte[]>>> read) {
+                copy.get(keys, read);
+            }
+
+            @Override
+            public void release() {}
+        }));
     }
 
     @Override

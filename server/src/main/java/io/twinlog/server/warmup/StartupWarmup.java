@@ -7,6 +7,7 @@ import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.transport.BackgroundShare;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,11 @@ public final class StartupWarmup {
 
     private StartupWarmup() {}
 
-    /** Takes about a second, once in a JVM. Nothing depends on it but speed, so a failure is only logged. */
-    public static void warmUp() {
+    /** Takes about a second of CPU, once in a JVM. Nothing depends on it but speed, so a failure is only logged. */
+    public static void warmUp(BackgroundShare share) {
         try {
             if (!PLAYED.getAndSet(true)) {
-                play();
+                play(share);
             }
         } catch (RuntimeException failure) {
             LOG.warn("The rehearsal of a failover failed, so the first real one may be slower", failure);
@@ -37,9 +38,9 @@ public final class StartupWarmup {
     }
 
     /** Returns the epoch that it ends in. */
-    static long play() {
+    static long play(BackgroundShare share) {
         return NodeLog.muted(() -> {
-            try (WarmupCluster stage = new WarmupCluster()) {
+            try (WarmupCluster stage = new WarmupCluster(share)) {
                 return perform(stage);
             }
         });

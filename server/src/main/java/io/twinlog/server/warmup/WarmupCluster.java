@@ -10,6 +10,7 @@ import io.twinlog.ports.PeerNetwork;
 import io.twinlog.ports.Ports;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.Threads;
+import io.twinlog.server.transport.BackgroundShare;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,7 +32,12 @@ final class WarmupCluster implements Clock, AutoCloseable {
 
     private final List<Actor> actors = SEATS.stream().map(Actor::new).toList();
     private final SplittableRandom random = new SplittableRandom(1);
+    private final BackgroundShare.Job job;
     private long now = 1;
+
+    WarmupCluster(BackgroundShare share) {
+        job = share.newJob(BackgroundShare.Work.WARM_UP);
+    }
 
     final class Actor implements Threads {
         private final Seat seat;
@@ -131,6 +137,9 @@ final class WarmupCluster implements Clock, AutoCloseable {
         for (int passes = 0; !condition.getAsBoolean(); passes++) {
             if (passes == MAX_PASSES) {
                 throw new IllegalStateException("the rehearsal makes no progress");
+            }
+            if (job.mustRest()) {
+                job.rest(() -> true);
             }
             long wait = Long.MAX_VALUE;
             for (Actor actor : actors) {

@@ -8,6 +8,7 @@ import io.twinlog.cluster.Seat;
 import io.twinlog.ports.Clock;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.security.Tokens;
+import io.twinlog.server.transport.BackgroundShare;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,10 +52,12 @@ final class WarmupLoad implements AutoCloseable {
     private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
     private final Supplier<Clock> clocks;
     private final BooleanSupplier isWanted;
+    private final BackgroundShare.Job job;
     private volatile @Nullable Throwable bug;
 
     /** @param isWanted the warm-up is broken off as soon as this is false */
-    WarmupLoad(Supplier<Clock> clocks, BooleanSupplier isWanted) {
+    WarmupLoad(Supplier<Clock> clocks, BackgroundShare.Job job, BooleanSupplier isWanted) {
+        this.job = job;
         this.isWanted = isWanted;
         this.clocks = clocks;
         DELIVERIES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
@@ -105,8 +108,19 @@ final class WarmupLoad implements AutoCloseable {
             while (bursts.size() > openBursts) {
                 awaitIfWanted(bursts.remove());
             }
+            if (job.mustRest()) {
+                rest();
+            }
         }
         return made;
+    }
+
+    /** The open calls are work too, so the rest begins when they have ended. */
+    private void rest() {
+        bursts.forEach(this::awaitIfWanted);
+        bursts.clear();
+        var _ = job.mustRest();
+        job.rest(isWanted);
     }
 
     /** A node that has taken over needs its cores for real calls, so the open ones here are abandoned. */

@@ -45,6 +45,59 @@ paths:
       responses:
         "200": {description: Locks, content: {application/json: {schema: {$ref: "#/components/schemas/Locks"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/top:
+    get:
+      operationId: top
+      summary: Who made the most work in the last ten seconds. Without admin:*, only the caller's own calls count
+      parameters:
+        - {name: credential, in: query, description: Only this one's, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+      responses:
+        "200": {description: Top, content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/slow-calls:
+    get:
+      operationId: listSlowCalls
+      summary: The latest calls that took 10 ms or more. Without admin:*, only the caller's own
+      parameters:
+        - {name: credential, in: query, description: Only this one's, schema: {type: string}}
+        - {name: overMs, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200": {description: SlowCalls, content: {application/json: {schema: {$ref: "#/components/schemas/SlowCalls"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clients:
+    get:
+      operationId: listClients
+      summary: The connections to all seats. Without admin:*, only the caller's own
+      parameters:
+        - {name: credential, in: query, description: Only this one's, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200": {description: Clients, content: {application/json: {schema: {$ref: "#/components/schemas/Clients"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clients/{client}:
+    parameters: [{name: client, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: closeClient
+      summary: Close one connection. It needs admin:*
+      responses:
+        "200": {description: ClosedClient, content: {application/json: {schema: {$ref: "#/components/schemas/ClosedClient"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: readAudit
+      summary: One page of the audit trail, the oldest first. It needs admin:*
+      parameters:
+        - {name: since, in: query, description: "An age such as 15m or 7d, or a time with its zone", schema: {type: string}}
+        - {name: after, in: query, description: The last page's next, schema: {$ref: "#/components/schemas/Version"}}
+        - {name: actionsOnly, in: query, schema: {type: boolean, default: false}}
+        - {name: credential, in: query, description: Only this one's, schema: {type: string}}
+        - {name: table, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: The entries of one commit are never split, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200": {description: AuditPage, content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables:
     get:
       operationId: listTables
@@ -150,9 +203,13 @@ paths:
       summary: A table's changes in commit order, one JSON object a line
       parameters:
         - {name: table, in: query, schema: {type: string}}
-        - {name: tables, in: query, description: "Disk tables with commas between, in place of table", schema: {type: string}}
-        - {name: after, in: query, description: "Default: now", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: tables, in: query, description: "Disk tables, or memory tables, with commas between, in place of table", schema: {type: string}}
+        - {name: after, in: query, description: "A cursor or a version. Default: now", schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: prefix, in: query, description: Leading key columns as a JSON object, schema: {type: string}}
+        - {name: startsWith, in: query, description: "The beginning of the key column that follows the prefix, as a JSON object", schema: {type: string}}
+        - {name: matchesFilter, in: query, description: "Key columns that hold topics, each with an MQTT filter, as a JSON object", schema: {type: string}}
+        - {name: matchesTopic, in: query, description: "Key columns that hold MQTT filters, each with a topic, as a JSON object", schema: {type: string}}
+        - {name: present, in: query, description: "Begin with the present rows, in place of after", schema: {type: boolean}}
       responses:
         "200": {description: Events, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -172,6 +229,299 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Ordered"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/site/fence:
+    post:
+      operationId: fenceSite
+      summary: Stop this site's writes, and reset it, until it is promoted. It needs admin:*
+      responses:
+        "200": {description: Site, content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/site/promote:
+    post:
+      operationId: promoteSite
+      summary: Make this site the primary. It is unavailable until it has all commits of a fenced one. It needs admin:*
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Promotion"}}}}
+      responses:
+        "200": {description: Site, content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users:
+    get:
+      operationId: listUsers
+      tags: [brokers]
+      summary: "The users by name, without their hashes"
+      parameters:
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: role, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Users, content: {application/json: {schema: {$ref: "#/components/schemas/Users"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addUser
+      tags: [brokers]
+      summary: "Add a user"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewUser"}}}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{name}:
+    parameters: [{$ref: "#/components/parameters/User"}]
+    get:
+      operationId: showUser
+      tags: [brokers]
+      summary: "One user, without its hashes"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: User, content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeUser
+      tags: [brokers]
+      summary: "Set the fields that are given. Connections that lose anything are closed"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/UserChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeUser
+      tags: [brokers]
+      summary: "Remove a user, and close its connections"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{name}/password:
+    parameters: [{$ref: "#/components/parameters/User"}]
+    put:
+      operationId: setPassword
+      tags: [brokers]
+      summary: "Set the password. Connections with another are closed"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewPassword"}}}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/users/{name}/check:
+    parameters: [{$ref: "#/components/parameters/User"}]
+    post:
+      operationId: checkPassword
+      tags: [brokers]
+      summary: "200 if the password would log in; otherwise 409"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Password"}}}}
+      responses:
+        "200": {description: User, content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/permissions:
+    get:
+      operationId: listPermissions
+      tags: [brokers]
+      summary: "The permissions and denials of each subject"
+      parameters:
+        - {name: subject, in: query, description: "Only this one, such as user:ada", schema: {type: string}}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: PermissionsPage, content: {application/json: {schema: {$ref: "#/components/schemas/PermissionsPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addPermission
+      tags: [brokers]
+      summary: "Allow or deny topics. Once any is allowed, every user has only those that are allowed to it"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PermissionChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/permissions/remove:
+    post:
+      operationId: removePermission
+      tags: [brokers]
+      summary: "Undo an allow or a deny"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PermissionChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/permissions/check:
+    get:
+      operationId: checkPermission
+      tags: [brokers]
+      summary: "Whether a user may publish and subscribe to a topic"
+      parameters:
+        - {name: topic, in: query, required: true, schema: {type: string}}
+        - {name: user, in: query, required: true, schema: {type: string}}
+        - {name: client, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Verdict, content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/limits:
+    get:
+      operationId: listLimits
+      tags: [brokers]
+      summary: "The limits, with the connections that count towards each"
+      parameters:
+        - {name: subject, in: query, description: "Only this one, such as user:ada", schema: {type: string}}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Limits, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/limits/{subject}:
+    parameters: [{$ref: "#/components/parameters/Subject"}]
+    put:
+      operationId: setLimit
+      tags: [brokers]
+      summary: "Limit the connections of a user or a tenant. The answer has a warning if no user is held by it"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewLimit"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeLimit
+      tags: [brokers]
+      summary: "Remove a limit"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      tags: [brokers]
+      summary: "What each tenant's own credentials may give its users"
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Tenants, content: {application/json: {schema: {$ref: "#/components/schemas/Tenants"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    patch:
+      operationId: setTenant
+      tags: [brokers]
+      summary: "Set the lists that are given"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TenantChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeTenant
+      tags: [brokers]
+      summary: "Clear all of a tenant's lists"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices:
+    get:
+      operationId: listDevices
+      tags: [brokers]
+      summary: "The connected devices, in no order"
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: broker, in: query, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Devices, content: {application/json: {schema: {$ref: "#/components/schemas/Devices"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{client}:
+    parameters: [{$ref: "#/components/parameters/Client"}]
+    get:
+      operationId: showDevice
+      tags: [brokers]
+      summary: "Where a device is connected, its bans, and its last refusal and disconnection"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: DeviceReport, content: {application/json: {schema: {$ref: "#/components/schemas/DeviceReport"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{client}/kick:
+    parameters: [{$ref: "#/components/parameters/Client"}]
+    post:
+      operationId: kickDevice
+      tags: [brokers]
+      summary: "Disconnect a device. It can connect again"
+      parameters:
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {description: Kicked, content: {application/json: {schema: {$ref: "#/components/schemas/Kicked"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{client}/ban:
+    parameters: [{$ref: "#/components/parameters/Client"}]
+    put:
+      operationId: banDevice
+      tags: [brokers]
+      summary: "Disconnect a device, and refuse its client ID for a time"
+      parameters:
+        - {name: tenant, in: query, description: "Only for this tenant's users. A confined credential always has its own", schema: {type: string}}
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewBan"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unbanDevice
+      tags: [brokers]
+      summary: "End a ban"
+      parameters:
+        - {name: tenant, in: query, description: "Only for this tenant's users. A confined credential always has its own", schema: {type: string}}
+        - {$ref: "#/components/parameters/Tables"}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bans:
+    get:
+      operationId: listBans
+      tags: [brokers]
+      summary: "The bans"
+      parameters:
+        - {name: tenant, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/Limit"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Tables"}
+      responses:
+        "200": {description: Bans, content: {application/json: {schema: {$ref: "#/components/schemas/Bans"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: metrics
@@ -185,6 +535,13 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     Table: {name: table, in: path, required: true, schema: {type: string}}
+    User: {name: name, in: path, required: true, schema: {type: string}}
+    Tenant: {name: tenant, in: path, required: true, schema: {type: string}}
+    Client: {name: client, in: path, required: true, schema: {type: string}}
+    Subject: {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Subject"}}
+    Tables: {name: tables, in: query, description: "What the brokers' tables' names start with. Default: the mandate's, or mqtt", schema: {type: string}}
+    Limit: {name: limit, in: query, description: "The most items. Default: 1000", schema: {type: integer, minimum: 1, maximum: 1000}}
+    After: {name: after, in: query, description: The field next of the page before, schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -194,10 +551,15 @@ components:
   responses:
     Done: {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Done"}}}}
     Lease: {description: The lease, content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}}
+    Changed: {description: Changed, content: {application/json: {schema: {$ref: "#/components/schemas/Changed"}}}}
     Ordered: {description: Accepted, content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}}
     Error: {description: An error, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
   schemas:
     Version: {type: string, pattern: "^[0-9]+\\.[0-9]+$", description: EPOCH.POSITION. Compare the two as integers}
+    Cursor: {type: string, pattern: "^[0-9]+\\.[0-9]+(\\.[0-9]+)?$", description: "A version from which a watch resumes exactly, even across a reset"}
+    FencingToken:
+      description: Only beside a version that a reset has left as a bound, and then to be used in its place. Null if none is known
+      oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]
     Count: {type: integer, format: int64, minimum: 0}
     Names: {type: array, items: {type: string}}
     Live:
@@ -211,7 +573,11 @@ components:
     Done:
       type: object
       required: [epoch, version]
-      properties: {epoch: {$ref: "#/components/schemas/Count"}, version: {$ref: "#/components/schemas/Version"}}
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        fencingToken: {$ref: "#/components/schemas/FencingToken"}
     Message:
       type: object
       required: [epoch, message]
@@ -322,6 +688,8 @@ components:
         gt: {$ref: "#/components/schemas/Pair"}
         ge: {$ref: "#/components/schemas/Pair"}
         startsWith: {$ref: "#/components/schemas/Pair"}
+        matchesFilter: {$ref: "#/components/schemas/Pair", description: "A topic, and an MQTT filter that must match it"}
+        matchesTopic: {$ref: "#/components/schemas/Pair", description: "An MQTT filter, and a topic that it must match"}
     Branch: {type: [array, "null"], items: {$ref: "#/components/schemas/Step"}}
     Steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
     Step:
@@ -344,7 +712,8 @@ components:
         prefix: {$ref: "#/components/schemas/Columns", description: "scan, count, delete_prefix"}
         from: {$ref: "#/components/schemas/Columns", description: "scan, count: the lower bound, included"}
         to: {$ref: "#/components/schemas/Columns", description: "scan, count: the upper bound, left out"}
-        startsWith: {$ref: "#/components/schemas/Columns", description: "scan, count: the beginning of the column that follows the prefix"}
+        startsWith: {$ref: "#/components/schemas/Columns", description: "scan, count, delete_prefix: the beginning of the column that follows the prefix"}
+        columns: {type: array, minItems: 1, items: {type: string}, description: "scan: return only these"}
         descending: {type: boolean, description: "scan, count: from the highest row down"}
         where: {$ref: "#/components/schemas/Condition", description: "scan, count: a test of each row. A page may then be empty although there are more"}
         after: {$ref: "#/components/schemas/Columns", description: "scan, count: the next of the page before"}
@@ -383,6 +752,8 @@ components:
       properties:
         epoch: {$ref: "#/components/schemas/Count"}
         version: {$ref: "#/components/schemas/Version"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        fencingToken: {$ref: "#/components/schemas/FencingToken"}
         results: {$ref: "#/components/schemas/Results"}
 
     LeaseRequest:
@@ -399,11 +770,13 @@ components:
         ttlMs: {type: integer}
     Event:
       type: object
-      required: [type, epoch, version]
+      description: Every type but row has a version
+      required: [type, epoch]
       properties:
-        type: {enum: [put, delete, progress, reset, gap, dropped, error]}
+        type: {enum: [put, delete, progress, reset, gap, dropped, error, row, listed]}
         epoch: {$ref: "#/components/schemas/Count"}
         version: {$ref: "#/components/schemas/Version"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         key: {$ref: "#/components/schemas/Row"}
         row: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
         old: {oneOf: [{$ref: "#/components/schemas/Row"}, {type: "null"}]}
@@ -446,6 +819,8 @@ components:
         reset: {oneOf: [{$ref: "#/components/schemas/Reset"}, {type: "null"}]}
         clockUnconfirmed: {type: boolean, description: Disk rows do not expire until `twinlog clock confirm`}
         credentialsUnconfirmed: {type: boolean, description: Only the root token works until `twinlog credentials confirm`}
+        backupNeeded: {type: boolean, description: The cluster has had no backup since it was restored}
+        site: {oneOf: [{$ref: "#/components/schemas/Site"}, {type: "null"}], description: Null on a read replica}
         mayLoseOne: {type: boolean, description: Both groups would outlast one more node going down}
         clusterId: {type: string}
         version: {$ref: "#/components/schemas/Version"}
@@ -455,6 +830,7 @@ components:
         diskLog: {$ref: "#/components/schemas/Log"}
         memoryLog: {$ref: "#/components/schemas/Log"}
         memory: {$ref: "#/components/schemas/Memory"}
+        disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}], description: Null on a read replica}
         counts: {$ref: "#/components/schemas/Counts"}
         activity: {$ref: "#/components/schemas/Activity"}
         integrity: {$ref: "#/components/schemas/Integrity"}
@@ -468,6 +844,7 @@ components:
       required: [comparisons, divergences, lastDivergence, disputed, waitingFor]
       properties:
         comparisons: {$ref: "#/components/schemas/Count"}
+        diskComparisons: {$ref: "#/components/schemas/Count"}
         divergences: {$ref: "#/components/schemas/Count"}
         lastDivergence: {type: string, description: What differed when this node was last rebuilt; empty if it never was}
         disputed: {type: boolean, description: It differs from another node and no majority settles it}
@@ -542,6 +919,7 @@ components:
               usedBytes: {$ref: "#/components/schemas/Count"}
               limitBytes: {$ref: "#/components/schemas/Count"}
         rows: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        bytesByTable: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     Counts:
       type: object
       required: [connections, sessions, locks, waiting, leases, watches]
@@ -592,6 +970,154 @@ components:
         granted: {type: boolean}
         committing: {type: boolean}
         waiters: {$ref: "#/components/schemas/Count"}
+        credential: {type: string}
+        client: {type: string, description: Empty for the store's own work}
+        address: {type: string}
+        ageMs: {type: integer, description: Since the transaction first asked for a lock}
+    MissingNodes: {type: object, additionalProperties: {type: string}, description: Why a node is left out}
+    Top:
+      type: object
+      required: [total, credentials, clients, programs, tables, keys, missing]
+      properties:
+        total: {$ref: "#/components/schemas/Load"}
+        credentials: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        clients: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        programs: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        tables: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        keys: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        missing: {$ref: "#/components/schemas/MissingNodes"}
+    Load:
+      type: object
+      description: "All but the samples are estimates for one second"
+      required: [of, calls, reads, writes, ranges, lockWaits, work, samples]
+      properties:
+        of: {$ref: "#/components/schemas/LoadSubject"}
+        calls: {type: number, description: "For a table or a key, its steps"}
+        reads: {type: number}
+        writes: {type: number}
+        ranges: {type: number, description: "Scans, counts and deletes by prefix"}
+        lockWaits: {type: number}
+        work: {type: number, description: "About how long it took, counted in rows read"}
+        samples: {$ref: "#/components/schemas/Count"}
+    LoadSubject:
+      type: object
+      description: "Each list has the fields that it tells apart"
+      properties:
+        credential: {type: string}
+        client: {type: string}
+        address: {type: string}
+        program: {type: string}
+        table: {type: string}
+        key: {type: string}
+    SlowCalls:
+      type: object
+      required: [calls, missing]
+      properties:
+        calls: {type: array, items: {$ref: "#/components/schemas/SlowCall"}}
+        missing: {$ref: "#/components/schemas/MissingNodes"}
+    SlowCall:
+      type: object
+      required: [time, ms, caller, program, keys, work, waits, blocker, outcome]
+      properties:
+        time: {type: string, format: date-time}
+        ms: {type: number, description: "From its arrival at the node to its answer"}
+        caller: {$ref: "#/components/schemas/Caller"}
+        program: {type: string, description: "Empty if it never ran"}
+        keys: {type: array, items: {type: object, required: [table, key], properties: {table: {type: string}, key: {type: string}}}}
+        work: {$ref: "#/components/schemas/Count"}
+        waits: {type: array, items: {type: object, required: [cause, ms], properties: {cause: {type: string}, ms: {type: number}}}}
+        blocker: {oneOf: [{$ref: "#/components/schemas/Caller"}, {type: "null"}], description: Whose lock it last waited for}
+        outcome: {type: string, description: "ok, abandoned, or an error's code"}
+    Caller:
+      type: object
+      required: [credential, client, address]
+      properties:
+        credential: {type: string}
+        client: {type: string}
+        address: {type: string}
+    Clients:
+      type: object
+      required: [total, clients, missing]
+      properties:
+        total: {$ref: "#/components/schemas/Count"}
+        clients: {type: array, items: {$ref: "#/components/schemas/Client"}}
+        missing: {$ref: "#/components/schemas/MissingNodes"}
+    Client:
+      type: object
+      required: [client, credential, address, protocol, ageMs, idleMs, calls, work, heldBytes]
+      properties:
+        client: {type: string}
+        credential: {type: string}
+        address: {type: string}
+        protocol: {enum: [binary, http]}
+        ageMs: {$ref: "#/components/schemas/Count"}
+        idleMs: {$ref: "#/components/schemas/Count"}
+        calls: {$ref: "#/components/schemas/Count"}
+        work: {$ref: "#/components/schemas/Count"}
+        heldBytes: {$ref: "#/components/schemas/Count"}
+    ClosedClient:
+      type: object
+      required: [closed]
+      properties:
+        closed: {type: boolean, description: False if it was not open}
+    Promotion:
+      type: object
+      additionalProperties: false
+      properties:
+        force: {type: boolean, description: Your word that the other site is stopped or fenced. Its last commits may be missing}
+        epochAbove: {type: integer, format: int64, minimum: 1, description: An epoch that the other site has had}
+    Site:
+      type: object
+      additionalProperties: false
+      required: [epoch, role, hasAll]
+      properties:
+        epoch: {type: integer, format: int64}
+        role: {type: string, enum: [primary, fenced, copying, standby]}
+        otherSite: {type: [string, "null"]}
+        lastCommit: {type: [string, "null"], description: The other site's version through which this one has its commits}
+        currentAt: {type: [string, "null"], description: It has all that the other site had acknowledged by this time}
+        lagMs: {type: [integer, "null"], format: int64, description: How long ago that was. Only a standby has it}
+        hasAll: {type: boolean, description: The other site was fenced at that time}
+        problem: {type: [string, "null"], description: Why it cannot follow}
+    AuditPage:
+      type: object
+      required: [entries, next, more, commitsAfter]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}, description: It may be empty although more follow}
+        next: {$ref: "#/components/schemas/Version"}
+        more: {type: boolean}
+        commitsAfter: {$ref: "#/components/schemas/Version", description: Up to this version only actions and refusals are left}
+    AuditEntry:
+      type: object
+      required: [version, time, credential, address, node, action, target, refusal, count, tables]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        time: {type: string, format: date-time}
+        credential: {type: string}
+        address: {type: string}
+        node: {type: string}
+        action: {type: string}
+        target: {type: string}
+        refusal: {type: string, description: "Why it failed, or empty"}
+        count: {$ref: "#/components/schemas/Count"}
+        tables: {type: array, items: {$ref: "#/components/schemas/WrittenTable"}}
+    WrittenTable:
+      type: object
+      required: [table, puts, deletes, keys]
+      properties:
+        table: {type: string}
+        puts: {$ref: "#/components/schemas/Count"}
+        deletes: {$ref: "#/components/schemas/Count"}
+        keys: {type: array, items: {type: string}, description: The first ten}
+    Disk:
+      type: object
+      required: [usedBytes, freeBytes, totalBytes, bytesByTable, flushes]
+      properties:
+        usedBytes: {$ref: "#/components/schemas/Count"}
+        freeBytes: {$ref: "#/components/schemas/Count"}
+        totalBytes: {$ref: "#/components/schemas/Count"}
+        bytesByTable: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        flushes: {type: object, additionalProperties: {$ref: "#/components/schemas/Latency"}}
     Leases:
       type: object
       required: [epoch, total, leases]
@@ -608,3 +1134,212 @@ components:
         remainingMs: {type: integer}
         closed: {type: boolean}
         principal: {type: string}
+    NextPage: {type: [string, "null"], description: "The parameter after of the next page, or null at the end. A page may be empty although more follow"}
+    Subject: {type: string, description: "all, user:NAME, role:NAME or tenant:NAME"}
+    Changed:
+      type: object
+      required: [epoch, version, warning]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        warning: {type: [string, "null"]}
+    Saved:
+      type: object
+      required: [epoch, version, password]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        version: {$ref: "#/components/schemas/Version"}
+        password: {type: [string, "null"], description: Null unless it was generated}
+    User:
+      type: object
+      required: [name, roles, tenant, clientIds, enabled]
+      properties:
+        name: {type: string}
+        roles: {$ref: "#/components/schemas/Names"}
+        tenant: {type: [string, "null"]}
+        clientIds: {$ref: "#/components/schemas/Names"}
+        enabled: {type: boolean}
+    Users:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/User"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    NewUser:
+      type: object
+      description: "Give one of password, passwordBase64 and generate"
+      required: [name]
+      properties:
+        name: {type: string}
+        password: {type: string}
+        passwordBase64: {type: string, description: For any bytes}
+        generate: {type: boolean, description: "Make a random key, which the answer gives once"}
+        rounds: {type: integer, minimum: 0, maximum: 2000000, description: "Of PBKDF2. Default: 1000"}
+        roles: {$ref: "#/components/schemas/Names"}
+        tenant: {type: [string, "null"]}
+        clientIds: {$ref: "#/components/schemas/Names"}
+        enabled: {type: boolean}
+    UserChange:
+      type: object
+      properties:
+        roles: {$ref: "#/components/schemas/Names"}
+        tenant: {type: [string, "null"]}
+        clientIds: {$ref: "#/components/schemas/Names"}
+        enabled: {type: boolean}
+    Password:
+      type: object
+      description: "Give one of the two"
+      properties:
+        password: {type: string}
+        passwordBase64: {type: string, description: For any bytes}
+    NewPassword:
+      type: object
+      description: "Give one of password, passwordBase64 and generate"
+      properties:
+        password: {type: string}
+        passwordBase64: {type: string, description: For any bytes}
+        generate: {type: boolean, description: "Make a random key, which the answer gives once"}
+        rounds: {type: integer, minimum: 0, maximum: 2000000, description: "Of PBKDF2. Default: 1000"}
+        keepOld: {type: boolean, description: "Let the other passwords log in too"}
+    Permissions:
+      type: object
+      required: [subject, publish, subscribe, denyPublish, denySubscribe]
+      properties:
+        subject: {$ref: "#/components/schemas/Subject"}
+        publish: {$ref: "#/components/schemas/Names"}
+        subscribe: {$ref: "#/components/schemas/Names"}
+        denyPublish: {$ref: "#/components/schemas/Names"}
+        denySubscribe: {$ref: "#/components/schemas/Names"}
+    PermissionsPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Permissions"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    PermissionChange:
+      type: object
+      required: [subject, effect, topics]
+      properties:
+        subject: {$ref: "#/components/schemas/Subject"}
+        effect: {enum: [allow, deny]}
+        action: {enum: [publish, subscribe], description: "Default: both"}
+        topics: {$ref: "#/components/schemas/Names"}
+        force: {type: boolean, description: "Only when adding: give the first permission even though devices are connected"}
+    Verdict:
+      type: object
+      required: [publish, subscribe]
+      properties:
+        publish: {type: boolean}
+        subscribe: {type: boolean}
+    Limit:
+      type: object
+      required: [subject, limit, connections]
+      properties:
+        subject: {$ref: "#/components/schemas/Subject"}
+        limit: {type: integer, format: int64}
+        connections: {type: integer, format: int64}
+    Limits:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Limit"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    NewLimit:
+      type: object
+      required: [limit]
+      properties:
+        limit: {$ref: "#/components/schemas/Count"}
+    Tenant:
+      type: object
+      required: [tenant, names, roles, clientIds, topics]
+      properties:
+        tenant: {type: string}
+        names: {$ref: "#/components/schemas/Names"}
+        roles: {$ref: "#/components/schemas/Names"}
+        clientIds: {$ref: "#/components/schemas/Names"}
+        topics: {$ref: "#/components/schemas/Names"}
+    Tenants:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    TenantChange:
+      type: object
+      properties:
+        names: {$ref: "#/components/schemas/Names"}
+        roles: {$ref: "#/components/schemas/Names"}
+        clientIds: {$ref: "#/components/schemas/Names"}
+        topics: {$ref: "#/components/schemas/Names"}
+    Device:
+      type: object
+      required: [client, user, tenant, broker, address, connectedAt, connection]
+      properties:
+        client: {type: string}
+        user: {type: [string, "null"]}
+        tenant: {type: [string, "null"]}
+        broker: {type: string}
+        address: {type: [string, "null"]}
+        connectedAt: {type: [string, "null"]}
+        connection: {type: string}
+    Devices:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Device"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    Kicked:
+      type: object
+      required: [device, recorded]
+      properties:
+        device: {oneOf: [{$ref: "#/components/schemas/Device"}, {type: "null"}]}
+        recorded: {type: boolean, description: "False if the credential is confined, and no device of its tenant is listed"}
+    Ban:
+      type: object
+      required: [client, tenant, until, reason]
+      properties:
+        client: {type: string}
+        tenant: {type: [string, "null"], description: Null if it holds whatever the user}
+        until: {type: [string, "null"]}
+        reason: {type: [string, "null"]}
+    Bans:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Ban"}}
+        next: {$ref: "#/components/schemas/NextPage"}
+    NewBan:
+      type: object
+      required: [ttlMs]
+      properties:
+        ttlMs: {type: integer, format: int64, minimum: 1}
+        reason: {type: string, maxLength: 256}
+    DeviceEvent:
+      type: object
+      required: [reason, message, at, ageMs, broker, user, tenant, address]
+      properties:
+        reason: {type: string, description: "Such as wrong_password, limit, banned, displaced or keep_alive"}
+        message: {type: string}
+        at: {type: string}
+        ageMs: {$ref: "#/components/schemas/Count"}
+        broker: {type: string}
+        user: {type: string}
+        tenant: {type: [string, "null"]}
+        address: {type: [string, "null"]}
+    AskedBroker:
+      type: object
+      required: [name, state, since]
+      properties:
+        name: {type: string}
+        state: {enum: [answered, silent, gone]}
+        since: {type: [string, "null"], description: "When it started. It knows of nothing earlier"}
+    DeviceReport:
+      type: object
+      required: [client, connected, bans, lastRefusal, lastDisconnection, brokers]
+      properties:
+        client: {type: string}
+        connected: {oneOf: [{$ref: "#/components/schemas/Device"}, {type: "null"}]}
+        bans: {type: array, items: {$ref: "#/components/schemas/Ban"}}
+        lastRefusal: {oneOf: [{$ref: "#/components/schemas/DeviceEvent"}, {type: "null"}]}
+        lastDisconnection: {oneOf: [{$ref: "#/components/schemas/DeviceEvent"}, {type: "null"}]}
+        brokers: {type: array, items: {$ref: "#/components/schemas/AskedBroker"}}

@@ -15,6 +15,13 @@ export function tableRow(cells) {
   return row;
 }
 
+export const number = (count) => [count === undefined ? "–" : Math.round(count).toLocaleString("en"), "number"];
+
+export function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${(bytes / 1024 ** power).toLocaleString("en", { maximumSignificantDigits: 3 })} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
 // With a body it is a POST, which may have to wait for a failover.
 export async function ask(path, body) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};

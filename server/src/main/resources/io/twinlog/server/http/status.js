@@ -1,13 +1,15 @@
-import { ask, byId, show, tableRow } from "./page.js";
+import { refreshActivity } from "./activity.js";
+import { ask, byId, show, size, tableRow } from "./page.js";
 import { plot, SPAN_MS } from "./plot.js";
 import { refreshTables } from "./tables.js";
 
 const PERIOD_MS = 1000;
 const NOTICE_MS = 30 * 24 * 3600 * 1000;
+const OLD_BACKUP_SECONDS = 26 * 3600;
 const isUp = (role) => role === "voter" || role === "leader";
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 const mebibytes = (bytes) => `${Math.round(bytes / 2 ** 20).toLocaleString("en")} MiB`;
-let rowCounts = new Map();
+let latest = null;
 let samples = [];
 let previous = null;
 
@@ -31,6 +33,22 @@ function showCertificate(expiresAt) {
   if (!expiresAt) return;
   const leftMs = Date.parse(expiresAt) - Date.now();
   show("certificate", expiresAt.slice(0, "YYYY-MM-DD".length), leftMs < 0 ? "bad" : leftMs < NOTICE_MS ? "warn" : "good");
+}
+
+function showDisk(disk) {
+  byId("disk-facts").hidden = !disk;
+  if (!disk) return;
+  const { counts, boundsMicros } = disk.flushes.log;
+  const p99 = quantileMs(0.99, boundsMicros, counts);
+  show("disk", `${size(disk.freeBytes)} free`, disk.freeBytes < disk.totalBytes / 10 ? "bad" : "good");
+  show("disk-note", `of ${size(disk.totalBytes)}; the data takes ${size(disk.usedBytes)}${p99 === null ? "" : `; 99% of flushes within ${p99.toFixed(1)} ms`}`);
+}
+
+function showBackups(ageSeconds, isNeeded) {
+  const age = (seconds) => (seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`);
+  const newest = Math.min(...Object.values(ageSeconds));
+  show("backup", newest === Infinity ? "none" : `${age(newest)} old`, isNeeded ? "bad" : newest > OLD_BACKUP_SECONDS ? "warn" : "good");
+  show("backup-note", Object.entries(ageSeconds).map(([kind, seconds]) => `${kind} ${age(seconds)}`).join(", "));
 }
 
 function showStatus(status) {
@@ -59,7 +77,9 @@ function showStatus(status) {
   show("seats-up", `${running.length} of ${status.seats.length} seats running${voting}${changing}`);
   show("memory", mebibytes(status.memory.tableBytes));
   show("memory-note", `of ${mebibytes(status.memory.tableLimitBytes)}; the memory log takes ${mebibytes(status.memory.logBytes)}`);
-  rowCounts = new Map(Object.entries(status.memory.rows));
+  showDisk(status.disk);
+  showBackups(status.backupAgeSeconds, status.backupNeeded);
+  latest = status;
   byId("seats").replaceChildren(...status.seats.map((seat) => seatRow(seat, status)));
 }
 
@@ -120,4 +140,5 @@ async function repeat(action, periodMs = PERIOD_MS) {
 
 await repeat(refreshStatus);
 repeat(refreshPlots);
-repeat(() => refreshTables(rowCounts).catch(() => null), 3 * PERIOD_MS);
+repeat(() => latest && refreshTables(latest).catch(() => null), 3 * PERIOD_MS);
+repeat(() => latest && refreshActivity(), 3 * PERIOD_MS);

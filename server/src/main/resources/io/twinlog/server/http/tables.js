@@ -1,21 +1,36 @@
-import { ask, byId, onSubmit, show, tableRow } from "./page.js";
+import { ask, byId, number, onSubmit, show, size, tableRow } from "./page.js";
 
 const MOST_FOUND = 20;
 const PAGE_ROWS = 5000;
-const number = (count) => [count?.toLocaleString("en") ?? "–", "number"];
+const MOST_TABLES = 10;
+const LARGE_BYTES = 2 ** 20;
 let registries = [];
 
 const isRegistry = (table) =>
   table.name.endsWith("_clients") && ["id", "broker", "connection"].every((name) => table.columns.some((column) => column.name === name));
 
 // The status counts the rows of memory tables only.
-export async function refreshTables(rowCounts) {
+export async function refreshTables({ memory, disk }) {
   const { tables } = await ask("v1/tables");
   registries = tables.filter(isRegistry);
   byId("registry").hidden = registries.length === 0;
   const indexes = (table) => table.indexes.map((index) => index.name + (index.state === "ready" ? "" : ` (${index.state})`));
-  const cells = (table) => [[table.name], [table.storage], [table.key.join(", ")], [indexes(table).join(", ")], number(rowCounts.get(table.name))];
-  byId("tables").replaceChildren(...tables.map((table) => tableRow(cells(table))));
+  const rows = new Map(Object.entries(memory.rows));
+  const bytes = new Map(Object.entries({ ...memory.bytesByTable, ...disk?.bytesByTable }));
+  const bytesOf = (table) => bytes.get(table.name) ?? 0;
+  const cells = (table) => [
+    [table.name],
+    [table.storage],
+    [table.key.join(", ")],
+    [indexes(table).join(", ")],
+    number(rows.get(table.name)),
+    [bytes.has(table.name) ? size(bytesOf(table)) : "–", "number"],
+  ];
+  // The store's own tables matter only when they are large.
+  const largest = tables.filter((table) => !table.name.startsWith("_") || bytesOf(table) > LARGE_BYTES).sort((one, other) => bytesOf(other) - bytesOf(one));
+  const shown = byId("all-tables").checked ? largest : largest.slice(0, MOST_TABLES);
+  byId("more-tables").hidden = largest.length <= MOST_TABLES;
+  byId("tables").replaceChildren(...shown.map((table) => tableRow(cells(table))));
 }
 
 async function read(table, step) {

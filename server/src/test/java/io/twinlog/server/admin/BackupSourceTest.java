@@ -205,7 +205,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void theCommandOfTheLastReleaseIsToldALevelThatItCanRead(@TempDir Path data)
             throws IOException, InterruptedException {
-        level = FeatureLevel.RELEASE_0_7;
+        level = FeatureLevel.RELEASE_0_8;
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
             BackupSource source = sourceOf(tables);
             assertThat(source.highestLevelFor(this)).isEqualTo(level);
@@ -213,6 +213,9 @@ class BackupSourceTest implements ClientConnection {
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
             assertThat(source.highestLevelFor(this)).isEqualTo(FeatureLevel.RELEASE_0_6);
             source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_AT_LEVEL_6, "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            assertThat(source.highestLevelFor(this)).isEqualTo(FeatureLevel.RELEASE_0_7);
+            source.handle(this, 3, new Command.Admin(BackupSource.BEGIN_AT_LEVEL_7, "10"));
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
             assertThat(source.highestLevelFor(this)).isEqualTo(level);
         }

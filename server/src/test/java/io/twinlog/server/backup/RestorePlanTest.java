@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -113,14 +112,15 @@ class RestorePlanTest {
         }
         SchemaChange change = random.nextInt(4) == 0 ? newTable() : null;
         apply(new DiskCommand.Commit(
-                1,
+                disk.registration(),
                 new CallId(0, 0),
                 new byte[0],
                 change,
                 writes.toByteArray(),
                 new CommitTime(startMillis + number * 1000L, EXPIRY_LEAD + number * 1000L, 0)));
         long position = number >= COMMITS ? Version.END_OF_EPOCH + 1 + number - COMMITS : 10L * number;
-        List<byte[]> stored = apply(new DiskCommand.Settle(1, List.of(position), List.of(), List.of()));
+        List<byte[]> stored =
+                apply(new DiskCommand.Settle(disk.registration(), List.of(position), List.of(), List.of()));
         records.add(new RedoRecord(
                 LoggedCommit.read(new ByteSource(stored.getLast())),
                 stored.stream()
@@ -569,15 +569,9 @@ class RestorePlanTest {
         }
     }
 
-    @Test
-    void aFullBackupThatAQuietClusterHasLostIsNotTheLatest() throws IOException {
-        loseAFullBackup(0, List::of);
-        assertRefused("different histories", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void norIsOneUnderAFastClock(int unsettled) throws IOException {
+    void aFullBackupThatTheFollowerSawLostIsNotTheLatest(int unsettled) throws IOException {
         loseAFullBackup(DAY_MILLIS, () -> List.of(fullAfter(2 - unsettled, unsettled)));
         RestorePlan.Full lost = fullAfter(2 - unsettled, unsettled);
         assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0), lost)).isEqualTo(commits(0, 1));
@@ -588,19 +582,61 @@ class RestorePlanTest {
         commit(1);
         startMillis = 200_000;
         IntStream.rangeClosed(2, 3).forEach(this::commit);
-        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), lost, fullAfter(3, 0)), RestorePoint.LATEST)
-                        .fullBackup())
-                .hasToString("full-3");
+        assertRefused("give --from full-3", RestorePoint.LATEST, fullAfter(0, 0), lost, fullAfter(3, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, DAY_MILLIS})
+    void noClockDecidesAboutAFullBackupThatNoFollowerHasSeen(long clockLeadMillis) throws IOException {
+        loseAFullBackup(clockLeadMillis, List::of);
+        assertRefused("give --from full-2", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
+        assertRefused("add --until 1.10", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
+        assertRefused("give --from full-1", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(1, 1));
+        assertThat(restore(RestorePoint.parse("1.10"), fullAfter(0, 0), fullAfter(2, 0)))
+                .isEqualTo(commits(0, 1));
     }
 
     @Test
-    @KnownBug(journal = "a-lost-full-backup-under-a-fast-clock", failsWith = "the full backup that is restored")
-    void norIsOneThatNoFollowerHasSeen() throws IOException {
-        loseAFullBackup(DAY_MILLIS, List::of);
-        assertThat(RestorePlan.of(folder, List.of(fullAfter(0, 0), fullAfter(2, 0)), RestorePoint.LATEST)
-                        .fullBackup())
-                .as("the full backup that is restored")
-                .hasToString("full-0");
+    void theChangesMayBeTheLostHistoryThoughTheirVersionsAreHigher() throws IOException {
+        begin(2);
+        IntStream.rangeClosed(1, 5).forEach(this::commit);
+        RestorePlan.Full ofOtherHistory = fullAfter(5, 0);
+        backUp(1);
+        assertRefused("give --from full-5", RestorePoint.LATEST, fullAfter(0, 0), ofOtherHistory);
+
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            writer.noteCaughtUpSince(List.of(ofOtherHistory));
+        }
+        assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0), ofOtherHistory))
+                .isEqualTo(commits(0, COMMITS));
+    }
+
+    @Test
+    void aCopyWhoseChangesAreOlderThanItsListOfFullBackupsDoesNotTrustTheList() throws IOException {
+        begin(1);
+        IntStream.rangeClosed(1, 9).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 0, 3);
+            byte[] copied = Files.readAllBytes(files().getLast());
+            save(writer, 3, 9);
+            writer.noteCaughtUpSince(List.of(fullAfter(6, 0)));
+            Files.write(files().getLast(), copied);
+        }
+        assertRefused("give --from full-6", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(6, 0));
+    }
+
+    @Test
+    void aDamagedListOfFullBackupsVouchesForNone() throws IOException {
+        loseAFullBackup(DAY_MILLIS, () -> List.of(fullAfter(2, 0)));
+        Path list = folder.resolve(".seen");
+        byte[] sound = Files.readAllBytes(list);
+        for (int trial = 0; trial < 200; trial++) {
+            byte[] bytes = damaged(sound);
+            if (!Arrays.equals(bytes, sound)) {
+                Files.write(list, bytes);
+                assertRefused("give --from full-2", RestorePoint.LATEST, fullAfter(0, 0), fullAfter(2, 0));
+            }
+        }
     }
 
     /** The disks go back to the first commit, where the follower finds them in the hundredth second. */
@@ -614,5 +650,22 @@ class RestorePlanTest {
             writer.append(new RedoPage(false, positions.get(1).version(), positions.get(1), 0, List.of()), 100_000);
             writer.noteCaughtUpSince(seen.get());
         }
+    }
+
+    @Test
+    void aFullBackupThatOnlyCountsItsCommitsIsNotTrustedAcrossAReset() throws IOException {
+        begin(1);
+        commit(1);
+        disk.reset(disk.applied() + 1, 2, new WriteBatch());
+        apply(new DiskCommand.Register(2));
+        IntStream.rangeClosed(2, 3).forEach(this::commit);
+        try (ChangeWriter writer = new ChangeWriter(folder, CLUSTER)) {
+            save(writer, 0, 3);
+        }
+        RestorePlan.Full counting =
+                new RestorePlan.Full(folder, new BackupPosition(CLUSTER, positions.get(1), 1, 0, List.of()));
+
+        assertRefused("may be of different histories", RestorePoint.LATEST, counting);
+        assertThat(restore(RestorePoint.LATEST, fullAfter(0, 0), counting)).isEqualTo(commits(0, 3));
     }
 }

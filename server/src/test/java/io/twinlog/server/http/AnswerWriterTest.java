@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.Permit;
@@ -52,20 +51,6 @@ class AnswerWriterTest {
 
         slowReaders.add(-POOL_BYTES);
         assertThat(writer.shouldWait(answer(200, RESULTS, new Version(1, 7)))).isFalse();
-    }
-
-    /** Below feature level 6, no room is taken before the commit. */
-    @Test
-    @KnownBug(journal = "k11-http-answer-without-room", failsWith = "this node has no room for its results")
-    void aWriteThatHasCommittedIsAnsweredThoughSlowReadersHeldAllTheRoom() {
-        Permit.Place slowReader = pool.beside().newPlace();
-        slowReader.ask();
-        slowReaders.add(2L * POOL_BYTES);
-        EmbeddedChannel channel = send(RESULTS, new Version(1, 7));
-        slowReaders.add(-2L * POOL_BYTES);
-        slowReader.leave();
-
-        assertThat(bodyOf(channel)).isEqualTo(RESULTS);
     }
 
     private EmbeddedChannel send(String text) {

@@ -10,6 +10,9 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
+import io.twinlog.node.activity.Activity;
+import io.twinlog.server.activity.HttpClients;
+import io.twinlog.server.runtime.SystemClock;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.Allowance;
 import io.twinlog.transactions.admission.MemoryPool;
@@ -41,7 +44,8 @@ class HttpConnectionTest {
                 new HalfClose(),
                 new RequestDecoder(pool),
                 new Allowance(pool, pool.beside()),
-                new AnswerWriter(channel, pool, dispatcher::explain));
+                new AnswerWriter(channel, pool, dispatcher::explain),
+                new HttpClients(new Activity(new SystemClock())).add(channel));
         channel.pipeline().addFirst(parts.halfClose()).addLast(new HttpConnection(channel, parts, dispatcher, null));
 
         channel.writeInbound(new RequestCollector.Complete(

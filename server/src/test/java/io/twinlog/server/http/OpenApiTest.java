@@ -29,12 +29,15 @@ class OpenApiTest {
     void itDescribesExactlyTheRoutes() {
         Router router = new Router();
         new DataRoutes().addTo(router);
+        ActivityRoutes.addTo(router);
+        SiteRoutes.addTo(router);
         new OperatorRoutes(null, new Drain(), List::of).addTo(router);
         List<String> described = new ArrayList<>();
         description
                 .get("paths")
                 .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
-                    if (operation.has("responses")) {
+                    // The module management has the routes with a tag, and their test.
+                    if (operation.has("responses") && !operation.has("tags")) {
                         List<String> query = operation.path("parameters").findValuesAsText("name");
                         described.add(method.toUpperCase(Locale.ROOT) + " " + path + " " + query);
                     }

@@ -6,17 +6,21 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
-import io.twinlog.bugs.KnownBug;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.twinlog.transactions.admission.Allowance;
 import io.twinlog.transactions.admission.HeapBudget;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +31,8 @@ class StalledConnectionsTest {
             new HttpAnswer.Whole(200, Map.of(), out -> new PrintStream(out).writeBytes(new byte[ANSWER_KIB << 10]));
 
     private final HeapBudget.Http budget = new HeapBudget.Http();
-    private final StalledConnections stalled = new StalledConnections(budget);
+    private final ChannelGroup slowReaders = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+    private final StalledConnections stalled = new StalledConnections(budget, slowReaders);
     private final Queue<ChannelPromise> unread = new ArrayDeque<>();
     private final EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
         @Override
@@ -48,7 +53,6 @@ class StalledConnectionsTest {
     }
 
     @Test
-    @KnownBug(journal = "a-steady-reader-passes-for-stalled", failsWith = "whether it stays")
     void aReaderWhoseKernelTakesItsShareInBurstsStays() {
         for (int burst = 0; burst < 10 && channel.isOpen(); burst++) {
             read(burst == 0 ? 1024 : 384);
@@ -74,6 +78,26 @@ class StalledConnectionsTest {
         assertThat(channel.isOpen()).isFalse();
     }
 
+    @Test
+    void oneThatReadsNothingStaysUntilOthersWantItsRoom() {
+        IntStream.range(0, 20).forEach(_ -> stalled.look());
+        assertThat(channel.isOpen()).isTrue();
+
+        look(1);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void oneThatReadsAgainIsNoLongerOfferedToOthers() {
+        stalled.look();
+        stalled.look();
+        assertThat(Set.copyOf(slowReaders)).containsExactly(channel);
+
+        read(256);
+        stalled.look();
+        assertThat(Set.copyOf(slowReaders)).isEmpty();
+    }
+
     private void answer() {
         writer.send(
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), ANSWER, true, true, this::answer);
@@ -85,8 +109,10 @@ class StalledConnectionsTest {
         }
     }
 
+    /** Before each look, somebody else asks for room in vain. */
     private void look(int times) {
         for (int look = 0; look < times; look++) {
+            assertThat(budget.results().newAccount().take(1 << 20)).isFalse();
             stalled.look();
         }
     }

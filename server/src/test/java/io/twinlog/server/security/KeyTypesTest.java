@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
-import io.twinlog.ports.FeatureLevel;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +48,7 @@ class KeyTypesTest {
         KeyPair authority = keys(authorityType);
         SslHandler caller = node(authority, callerType).dial(ALLOCATOR, HOST, 0);
 
-        assertThat(accepted(caller, authority, FeatureLevel.RELEASE_0_6)
+        assertThat(accepted(caller, node(authority, "secp256r1").accept(ALLOCATOR))
                         .handshakeFuture()
                         .isSuccess())
                 .isTrue();
@@ -65,11 +64,11 @@ class KeyTypesTest {
         "secp256r1, Ed448",
         "secp256r1, secp521r1"
     })
-    void aPeerOfRelease05IsKnownWithAnyKeys(String authorityType, String callerType) throws Exception {
+    void aPeerIsKnownWithAnyKeys(String authorityType, String callerType) throws Exception {
         KeyPair authority = keys(authorityType);
         SslHandler caller = node(authority, callerType).dialPeer(ALLOCATOR, HOST, 0);
 
-        assertThat(Tls.isNode(accepted(caller, authority, FeatureLevel.RELEASE_0_5)
+        assertThat(Tls.isNode(accepted(caller, node(authority, "secp256r1").acceptPeer(ALLOCATOR))
                         .engine()
                         .getSession()))
                 .as("whether the caller counts as a node")
@@ -145,11 +144,7 @@ class KeyTypesTest {
         assertThat(called.handshakeFuture().isSuccess()).isTrue();
     }
 
-    /** The other end, at a node with a usual key that takes the caller for a client, as it does a peer of 0.5.0. */
-    private SslHandler accepted(SslHandler caller, KeyPair authority, int level) throws Exception {
-        Tls node = node(authority, "secp256r1");
-        node.followFeatureLevel(() -> level);
-        SslHandler called = node.accept(ALLOCATOR);
+    private static SslHandler accepted(SslHandler caller, SslHandler called) {
         assertThatCode(() -> TlsContexts.handshake(caller, called)).doesNotThrowAnyException();
         return called;
     }

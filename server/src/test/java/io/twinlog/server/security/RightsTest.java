@@ -85,6 +85,7 @@ class RightsTest {
                         run(steps -> steps.count(Scan.of(table))),
                         new Command.Watch(table, List.of(Value.of("k")), null),
                         new Command.Watch(table, List.of(Value.of("k"), Value.of("eve")), null),
+                        new Command.Watch(table, List.of(Value.of("k"), Value.of("ada")), null, true),
                         new Command.ChangeTable("users", TableChange.NONE.drop("key")),
                         new Command.DropTable(table)))
                 .noneMatch(command -> allows(access, command));

@@ -121,15 +121,51 @@ class BackupTablesTest {
         restorePresuming(backup, data);
     }
 
+    /** Two histories part only at a reset, and may then write the same rows. */
+    @Test
+    void andNoResetMayLieBeforeThem(@TempDir Path data) throws IOException {
+        Path backup = backUp(Long.MAX_VALUE, data);
+        makeHistory("unsettled", DROP);
+        state.reset(state.applied() + 1, 1, effects);
+        RedoRecord afterReset = new RedoRecord(emptyCommitOfThisEpoch(), List.of());
+
+        assertThatIOException()
+                .isThrownBy(() -> Restore.from(presuming(backup, List.of(afterReset)), data.resolve("new"), 0, _ -> {}))
+                .withMessageContaining("different histories");
+    }
+
+    private LoggedCommit emptyCommitOfThisEpoch() {
+        apply(new DiskCommand.Register(2));
+        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
+        ByteSink writes = new ByteSink();
+        Writes.append(writes, TableRef.of(users), key("absent"), null, null);
+        apply(new DiskCommand.Commit(2, new CallId(0, 0), new byte[0], null, writes.toByteArray()));
+        apply(new DiskCommand.Settle(2, List.of(1L), List.of(), List.of()));
+        return LoggedCommit.read(new ByteSource(changeLogNewestFirst().getFirst()));
+    }
+
+    private List<byte[]> changeLogNewestFirst() {
+        return effects.changes().reversed().stream()
+                .filter(change -> change instanceof WriteBatch.Put put && put.key()[0] == StoreKeys.CHANGES)
+                .map(change -> ((WriteBatch.Put) change).value())
+                .toList();
+    }
+
     /** The files of changes have the two commits that are now unsettled. */
     private void restorePresuming(Path backup, Path data) throws IOException {
         apply(new DiskCommand.TendChangeLog(1, 500, new Version(0, 2), false, 0, BackupProgress.NONE, 1));
         apply(new DiskCommand.Settle(1, List.of(3L, 4L), List.of(), List.of()));
-        List<byte[]> newestFirst = effects.changes().reversed().stream()
-                .filter(change -> change instanceof WriteBatch.Put put && put.key()[0] == StoreKeys.CHANGES)
-                .map(change -> ((WriteBatch.Put) change).value())
-                .toList();
-        RestoreSource source = new RestoreSource() {
+        List<byte[]> newestFirst = changeLogNewestFirst();
+        List<RedoRecord> commits = List.of(
+                new RedoRecord(
+                        LoggedCommit.read(new ByteSource(newestFirst.get(1))),
+                        List.of(TableWrites.newRowsOf(newestFirst.get(2)))),
+                new RedoRecord(LoggedCommit.read(new ByteSource(newestFirst.getFirst())), List.of()));
+        Restore.from(presuming(backup, commits), data.resolve("restored"), 0, _ -> {});
+    }
+
+    private static RestoreSource presuming(Path backup, List<RedoRecord> commits) {
+        return new RestoreSource() {
             @Override
             public Path fullBackup() {
                 return backup;
@@ -137,14 +173,9 @@ class BackupTablesTest {
 
             @Override
             public List<RedoRecord> presumedCommits() {
-                return List.of(
-                        new RedoRecord(
-                                LoggedCommit.read(new ByteSource(newestFirst.get(1))),
-                                List.of(TableWrites.newRowsOf(newestFirst.get(2)))),
-                        new RedoRecord(LoggedCommit.read(new ByteSource(newestFirst.getFirst())), List.of()));
+                return commits;
             }
         };
-        Restore.from(source, data.resolve("restored"), 0, _ -> {});
     }
 
     private static byte[] key(String name) {

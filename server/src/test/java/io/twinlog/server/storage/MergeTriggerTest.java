@@ -12,11 +12,12 @@ import org.rocksdb.RocksDBException;
 class MergeTriggerTest {
     @Test
     void flushesGatherDuringALoadAndAreMergedWhenItEnds(@TempDir Path folder) throws Exception {
-        RocksLibrary.load();
+        Database.create(folder, StoreKind.TABLES, 64 << 20);
         try (RocksOptions options = new RocksOptions(StoreKind.TABLES, 64 << 20);
-                RocksDB rocks = RocksDB.open(options.options().setCreateIfMissing(true), folder.toString());
+                ColumnFamilies families = new ColumnFamilies(folder, options.options(), options.passing(), true);
                 FlushOptions flush = new FlushOptions()) {
-            MergeTrigger trigger = new MergeTrigger(rocks, options.options().writeBufferSize());
+            RocksDB rocks = families.rocks;
+            MergeTrigger trigger = new MergeTrigger(families, options.options().writeBufferSize());
             trigger.noteWritten(MergeTrigger.BYTES_OF_A_LOAD);
             trigger.review();
             for (int i = 1; i < MergeTrigger.IN_A_LOAD.flushes(); i++) {

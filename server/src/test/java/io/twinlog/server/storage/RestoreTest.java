@@ -3,7 +3,6 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
@@ -11,9 +10,7 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
-import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Credential;
-import io.twinlog.transactions.state.ChangePosition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +23,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
     private static final String LINE_OF_THE_OLD_COMMAND = "twinlog-backup 2, feature level 5\n";
@@ -70,7 +69,7 @@ class RestoreTest {
         try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES);
                 DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
             assertThat(tables.get("row")).contains("value");
-            assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.LOWEST));
+            assertThat(log.get("\0r")).contains(Character.toString(FeatureLevel.RELEASE_0_7));
         }
     }
 
@@ -128,26 +127,6 @@ class RestoreTest {
                 }
             }
         }
-    }
-
-    @Test
-    void theCommandOfTheLastReleaseCanBackUpAnUpgradedCluster() throws IOException {
-        String text = Files.readString(backup, StandardCharsets.ISO_8859_1);
-        Files.writeString(
-                backup, LINE_OF_THE_OLD_COMMAND + text.substring(text.indexOf('\n') + 1), StandardCharsets.ISO_8859_1);
-        assertRestoresAt(FeatureLevel.RELEASE_0_6, backup);
-    }
-
-    @Test
-    void damageDoesNotLowerTheLevelOfSuchABackup() throws IOException {
-        Path files = Files.createDirectory(folder.resolve("files"));
-        Files.write(
-                files.resolve(BackupPosition.FILE),
-                new BackupPosition(1, new ChangePosition(Version.ZERO, 0, 0, 0), 0, 0, List.of()).encode());
-        Path lowered = folder.resolve("lowered");
-        BackupFile.write(lowered, FeatureLevel.RELEASE_0_5, new CheckpointReader(files)::read);
-        assertThat(BackupFile.read(lowered, new CheckpointWriter(data), _ -> {}))
-                .isEqualTo(FeatureLevel.RELEASE_0_6);
     }
 
     @Test
@@ -219,30 +198,25 @@ class RestoreTest {
         assertThatThrownBy(() -> restore(Path.of("/dev/null"))).hasMessageContaining("is not a plain file");
     }
 
-    @Test
-    void aFlippedBitDoesNotRaiseLevelFour() throws IOException {
-        Path file = servedAt(FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_5);
-        assertRestoresAt(FeatureLevel.RELEASE_0_5, withItsLevelFlipped(file));
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_6})
+    void aFirstLineWithoutAChecksumHasNoSayInTheLevel(int named) throws IOException {
+        assertRestoresAt(FeatureLevel.RELEASE_0_7, withFirstLine("twinlog-backup 2, feature level " + named + "\n"));
     }
 
     @Test
-    @KnownBug(journal = "a-flipped-bit-raises-an-old-backups-level", failsWith = "the restored level")
-    void norInABackupThatAnEarlierReleaseServed() throws IOException {
-        Path file = folder.resolve("old");
-        BackupFile.write(
-                file, FeatureLevel.RELEASE_0_5, number -> number < parts.size() ? parts.get(number) : new byte[0]);
-        assertRestoresAt(FeatureLevel.RELEASE_0_5, withItsLevelFlipped(file));
+    void norInABackupWhoseNodeNamedItsLevel() throws IOException {
+        assertRestoresAt(FeatureLevel.RELEASE_0_7, servedAt(FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_5));
     }
 
-    private static Path withItsLevelFlipped(Path file) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[LINE_OF_THE_OLD_COMMAND.indexOf('5')] ^= 1;
-        return Files.write(file, bytes);
+    private Path withFirstLine(String line) throws IOException {
+        String text = Files.readString(backup, StandardCharsets.ISO_8859_1);
+        return Files.writeString(backup, line + text.substring(text.indexOf('\n') + 1), StandardCharsets.ISO_8859_1);
     }
 
     @Test
     void aBackupByTheLastReleasesCommandKeepsItsNodesLevel() throws IOException {
-        assertRestoresAt(FeatureLevel.RELEASE_0_7, servedAt(FeatureLevel.RELEASE_0_7, FeatureLevel.RELEASE_0_6));
+        assertRestoresAt(FeatureLevel.RELEASE_0_8, servedAt(FeatureLevel.RELEASE_0_8, FeatureLevel.RELEASE_0_7));
     }
 
     private Path servedAt(int level, int levelInFirstLine) throws IOException {

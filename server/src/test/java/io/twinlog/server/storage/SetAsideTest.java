@@ -113,6 +113,24 @@ class SetAsideTest {
         assertHolds(5, 12);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recoverGoesOnWithoutAFileOfLargeEntriesThatTheTablesHaveApplied(boolean isMissing) throws IOException {
+        fill("first", 5, 9);
+        DataFolder.markFamilies(data);
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            log.write(new WriteBatch().put(RestoreMark.entryKey(4), new byte[200_000]), true);
+        }
+        Path file = Files.write(current(StoreKind.LOG).resolve("1.values"), new byte[100_000]);
+        if (isMissing) {
+            Files.delete(file);
+        }
+
+        assertThat(Restore.fromSurvivor(data, 0, false)).anyMatch(note -> note.contains("up to entry 9"));
+
+        assertHolds(5, 9);
+    }
+
     /** It guards a process that may open 16,384 files or more. */
     @Test
     void recoverKeepsLargeEntriesWhenTheWriteAheadFileIsEmpty() throws IOException {

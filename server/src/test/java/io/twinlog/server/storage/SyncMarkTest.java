@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -130,26 +129,30 @@ class SyncMarkTest {
 
     @Test
     void aTornRowThatHoldsAnotherLogIsNoDamage(@TempDir Path other, @TempDir Path log) throws IOException {
-        tearRowThatHoldsAnotherLog(other, log);
+        tearRowThatHoldsAnotherLog(other, log, 0);
         Database.open(log, StoreKind.LOG, MEMORY_BYTES).close();
     }
 
-    @Test
-    @KnownBug(journal = "a-stored-log-passes-for-damage", failsWith = "a bad record that no power cut explains")
-    void norIsItBehindAMarkOfRelease04(@TempDir Path other, @TempDir Path log) throws IOException {
-        tearRowThatHoldsAnotherLog(other, log);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000})
+    void norIsItBehindAMarkOfRelease04(int bytesBefore, @TempDir Path other, @TempDir Path log) throws IOException {
+        tearRowThatHoldsAnotherLog(other, log, bytesBefore);
         makeMarkUnreliable(log, true);
         assertThatCode(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES).close())
                 .doesNotThrowAnyException();
     }
 
-    private static void tearRowThatHoldsAnotherLog(Path other, Path log) throws IOException {
+    private static void tearRowThatHoldsAnotherLog(Path other, Path log, int bytesBefore) throws IOException {
         changeLogBehindItsMark(other, (_, _) -> {});
         byte[] value = Files.readAllBytes(newestFile(other));
         Database.create(log, StoreKind.LOG, MEMORY_BYTES);
         try (Database database = Database.open(log, StoreKind.LOG, MEMORY_BYTES)) {
             database.write(List.of(new WriteBatch().put(bytes("confirmed"), bytes("v"))), true);
-            database.write(List.of(new WriteBatch().put(bytes("torn"), value)), false);
+            database.write(
+                    List.of(new WriteBatch()
+                            .put(bytes("before"), new byte[bytesBefore])
+                            .put(bytes("torn"), value)),
+                    false);
         }
         byte[] whole = Files.readAllBytes(newestFile(log));
         Files.write(newestFile(log), Arrays.copyOf(whole, whole.length - 100));
@@ -164,6 +167,23 @@ class SyncMarkTest {
         makeMarkUnreliable(log, markOfRelease04);
         assertThatThrownBy(() -> Database.open(log, StoreKind.LOG, MEMORY_BYTES))
                 .isInstanceOf(DamageException.class);
+    }
+
+    /** Every bit of a record's checksum and length, alone and with a length that leads past the end of the file. */
+    @Test
+    void behindAMarkOfRelease04NoHarmToARecordsHeaderPassesForATear(@TempDir Path log) throws IOException {
+        int[] header = new int[1];
+        changeLogBehindItsMark(log, (_, second) -> header[0] = second - 21);
+        byte[] sound = Files.readAllBytes(newestFile(log));
+        for (int bit = 0; bit < 6 * Byte.SIZE; bit++) {
+            byte[] harmed = sound.clone();
+            harmed[header[0] + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            harmed[header[0] + 5] |= 0x20;
+            Files.write(newestFile(log), harmed);
+            assertThatThrownBy(() -> WriteAheadFile.checkAll(log, WriteAheadFile.sealOf(log), false, 2))
+                    .as("bit " + bit)
+                    .isInstanceOf(DamageException.class);
+        }
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,31 @@ class HandshakeQueueTest {
             queue.remove(begun.get(finished));
         }
         assertThat(begun).isEqualTo(crowd).allMatch(Channel::isOpen);
+    }
+
+    @Test
+    void aBusyFollowerTakesACrowdInSlowlyAndAllAtOnceWhenItLeads() {
+        BackgroundShare share = new BackgroundShare(clock::nanoTime);
+        for (int review = 1; review <= 10; review++) {
+            clock.advance(BackgroundShare.REVIEW_NANOS, TimeUnit.NANOSECONDS);
+            share.review(new ThreadTimes(0, review * BackgroundShare.REVIEW_NANOS), 0);
+        }
+        AtomicBoolean leads = new AtomicBoolean();
+        queue.pace(share, leads::get);
+        for (int caller = 0; caller < 1000; caller++) {
+            Channel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
+            queue.add(channel, () -> {
+                begun.add(channel);
+                queue.remove(channel);
+            });
+        }
+        pass(10);
+        assertThat(begun).hasSizeBetween(HandshakeQueue.BURST, HandshakeQueue.BURST + 3);
+        pass(2000);
+        assertThat(begun).hasSizeBetween(HandshakeQueue.BURST + 60, HandshakeQueue.BURST + 66);
+        leads.set(true);
+        pass(10);
+        assertThat(begun).hasSize(1000);
     }
 
     @Test

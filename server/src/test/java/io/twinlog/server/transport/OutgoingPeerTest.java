@@ -22,7 +22,7 @@ class OutgoingPeerTest {
         public void onOpen(OutgoingPeer connection) {}
 
         @Override
-        public void onEnded(boolean closedByPeer) {
+        public void onEnded(boolean closedByPeer, boolean timedOut) {
             ended.complete(closedByPeer);
         }
     };
@@ -39,7 +39,7 @@ class OutgoingPeerTest {
             dialer.dial(
                     "127.0.0.1:" + dying.getLocalPort(),
                     dialThread,
-                    channel -> new OutgoingPeer(channel, hello, writer, events),
+                    channel -> new OutgoingPeer(channel, hello, writer, events, new ConnectionTimeouts(), 0),
                     _ -> {});
             try (Socket last = dying.accept()) {
                 last.getInputStream().skipNBytes(hello.encode().length);

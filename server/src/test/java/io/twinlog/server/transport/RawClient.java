@@ -62,7 +62,10 @@ final class RawClient implements AutoCloseable {
             frame = new ByteSource(in.readNBytes(in.readInt()));
         }
         Reply reply = ReplyCodec.read(frame);
-        return reply instanceof Reply.Clock || reply instanceof Reply.ClientCount || reply instanceof Reply.Credit
+        return reply instanceof Reply.Clock
+                        || reply instanceof Reply.ClientCount
+                        || reply instanceof Reply.Credit
+                        || reply instanceof Reply.DiskCredit
                 ? next()
                 : reply;
     }

@@ -37,6 +37,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -97,6 +98,15 @@ final class TestEndpoint implements PeerNetwork.Listener, LoopRequests, AutoClos
 
     void send(String address, Lane lane, byte[]... parts) {
         loop.execute(() -> peers.send(address, lane, parts));
+    }
+
+    /** Holds the loop until the semaphore is released. */
+    void sendWhileBusy(String address, byte[] message, Semaphore work) {
+        loop.execute(() -> {
+            peers.sendWhileBusy(
+                    List.of(address), message, TimeUnit.MILLISECONDS.toNanos(10), TimeUnit.MINUTES.toNanos(1));
+            work.acquireUninterruptibly();
+        });
     }
 
     byte[] nextMessage() throws InterruptedException {

@@ -3,13 +3,18 @@ package io.twinlog.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.server.runtime.SystemClock;
+import io.twinlog.server.transport.BackgroundShare;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class StartupWarmupTest {
+    private final BackgroundShare all = new BackgroundShare(System::nanoTime);
+
     @Test
     void everyCallOfTheDrillCommits() {
-        try (WarmupLoad drill = new WarmupLoad(SystemClock::new, () -> true)) {
+        try (WarmupLoad drill =
+                new WarmupLoad(SystemClock::new, all.newJob(BackgroundShare.Work.WARM_UP), () -> true)) {
             assertThat(drill.run(5_000)).isGreaterThanOrEqualTo(5_000);
         }
     }
@@ -17,13 +22,39 @@ class StartupWarmupTest {
     @Test
     void aDrillEndsOnceItIsNotWanted() {
         AtomicInteger asked = new AtomicInteger();
-        try (WarmupLoad drill = new WarmupLoad(SystemClock::new, () -> asked.incrementAndGet() < 3)) {
+        try (WarmupLoad drill = new WarmupLoad(
+                SystemClock::new, all.newJob(BackgroundShare.Work.WARM_UP), () -> asked.incrementAndGet() < 3)) {
             assertThat(drill.run(Integer.MAX_VALUE)).isBetween(1, 5_000);
         }
     }
 
     @Test
+    void aDrillWaitsForItsShareOfTheTime() {
+        // This clock stands still, so no time is ever earned.
+        BackgroundShare.Job job = new BackgroundShare(() -> 0).newJob(BackgroundShare.Work.WARM_UP);
+        job.charge(TimeUnit.SECONDS.toNanos(1));
+        AtomicInteger asked = new AtomicInteger();
+        try (WarmupLoad drill = new WarmupLoad(SystemClock::new, job, () -> asked.incrementAndGet() < 100)) {
+            assertThat(drill.run(Integer.MAX_VALUE)).as("one burst").isBetween(1, 256);
+        }
+    }
+
+    /** A drill on a busy machine lasts for minutes, and so meets all that a cluster does by the clock. */
+    @Test
+    void aToyClusterOutlastsItsRoutineWork() {
+        try (WarmupCluster stage = new WarmupCluster(all)) {
+            stage.actors().forEach(WarmupCluster.Actor::start);
+            WarmupCluster.Actor first = stage.awaitLockManager();
+            for (int second = 1; second <= 900; second++) {
+                long until = second * 1000L;
+                stage.runUntil(() -> stage.wallMillis() >= until);
+            }
+            assertThat(stage.awaitLockManager()).isSameAs(first);
+        }
+    }
+
+    @Test
     void playsThroughAFailoverAndAReset() {
-        assertThat(StartupWarmup.play()).isEqualTo(2);
+        assertThat(StartupWarmup.play(all)).isEqualTo(2);
     }
 }

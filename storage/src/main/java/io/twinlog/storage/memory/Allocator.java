@@ -1,5 +1,6 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.storage.offheap.AddressSpace;
 import java.util.Arrays;
 
@@ -13,6 +14,11 @@ final class Allocator {
     private static final long[] NO_STOCK = {};
 
     final TableCounters counters = new TableCounters();
+    final PackedValue packer = new PackedValue();
+
+    /** Nothing in it outlives a step of an operation. */
+    final ByteSink scratch = new ByteSink();
+
     final LeaseRowIndex leaseRows;
 
     private final BlockHeap heap;

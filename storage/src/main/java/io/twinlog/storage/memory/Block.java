@@ -3,8 +3,9 @@ package io.twinlog.storage.memory;
 import io.twinlog.storage.offheap.Memory;
 
 /**
- * The word that starts every block. From the low bits up it holds the kind, the size class, the
- * number of the owning table and, in a row or separator, the lengths of the key and the value.
+ * The word that starts every block. From the low bits up it holds the kind, the size class, the form, the
+ * number of the owning table and, in a row or separator, the lengths of the key and the value. A {@link SmallRow} has another
+ * form, and only the low half of the word.
  */
 final class Block {
     /** Memory that was never handed out: the rest of the chunk is empty. */
@@ -26,13 +27,17 @@ final class Block {
     static final int INLINE_ENTRY = 7;
 
     static final int HEADER_BYTES = Long.BYTES;
+    static final int ALIGNMENT = 1 << TaggedAddress.ALIGNMENT_BITS;
+    static final int LONG_FORM = 0;
 
     private static final int CLASS_SHIFT = 3;
-    private static final int OWNER_SHIFT = 11;
+    private static final int FORM_SHIFT = 11;
+    private static final int OWNER_SHIFT = 13;
     private static final int KEY_SHIFT = 28;
     private static final int VALUE_SHIFT = 42;
     private static final int KIND_MASK = (1 << CLASS_SHIFT) - 1;
-    private static final int CLASS_MASK = (1 << (OWNER_SHIFT - CLASS_SHIFT)) - 1;
+    private static final int CLASS_MASK = (1 << (FORM_SHIFT - CLASS_SHIFT)) - 1;
+    private static final int FORM_MASK = (1 << (OWNER_SHIFT - FORM_SHIFT)) - 1;
 
     static final int MAX_OWNER = (1 << (KEY_SHIFT - OWNER_SHIFT)) - 1;
     static final int MAX_KEY_LENGTH = (1 << (VALUE_SHIFT - KEY_SHIFT)) - 1;
@@ -41,7 +46,23 @@ final class Block {
     private Block() {}
 
     static void format(long block, int kind, int sizeClass, int owner) {
-        Memory.putLong(block, kind | sizeClass << CLASS_SHIFT | owner << OWNER_SHIFT);
+        Memory.putLong(block, lowHalf(kind, sizeClass, LONG_FORM, owner));
+    }
+
+    static int lowHalf(int kind, int sizeClass, int form, int owner) {
+        return kind | sizeClass << CLASS_SHIFT | form << FORM_SHIFT | owner << OWNER_SHIFT;
+    }
+
+    static int lowHalf(long block) {
+        return (int) Memory.getLong(block);
+    }
+
+    static int formIn(int lowHalf) {
+        return (lowHalf >>> FORM_SHIFT) & FORM_MASK;
+    }
+
+    static int sizeClassIn(int lowHalf) {
+        return (lowHalf >>> CLASS_SHIFT) & CLASS_MASK;
     }
 
     static void setKind(long block, int kind) {
@@ -49,13 +70,17 @@ final class Block {
     }
 
     static void setLengths(long block, int keyLength, int valueLength) {
-        long rest = Memory.getLong(block) & ((1L << KEY_SHIFT) - 1);
+        setHeader(block, lowHalf(block), keyLength, valueLength);
+    }
+
+    static void setHeader(long block, int lowHalf, int keyLength, int valueLength) {
+        long rest = lowHalf & ((1L << KEY_SHIFT) - 1);
         Memory.putLong(block, rest | (long) keyLength << KEY_SHIFT | (long) valueLength << VALUE_SHIFT);
     }
 
     /** Rounds up to what a {@link TaggedAddress} can point to. */
     static int aligned(int bytes) {
-        return (bytes + Long.BYTES - 1) & -Long.BYTES;
+        return (bytes + ALIGNMENT - 1) & -ALIGNMENT;
     }
 
     static int kind(long block) {
@@ -63,7 +88,7 @@ final class Block {
     }
 
     static int sizeClass(long block) {
-        return (int) (Memory.getLong(block) >>> CLASS_SHIFT) & CLASS_MASK;
+        return sizeClassIn(lowHalf(block));
     }
 
     static int bytes(long block) {
@@ -71,18 +96,24 @@ final class Block {
     }
 
     static int owner(long block) {
-        return (int) (Memory.getLong(block) >>> OWNER_SHIFT) & MAX_OWNER;
+        int header = lowHalf(block);
+        return (header >>> OWNER_SHIFT) & (formIn(header) == LONG_FORM ? MAX_OWNER : SmallRow.MAX_OWNER);
     }
 
+    /** As it is stored. Every key in a tree is stored whole. */
     static int keyLength(long block) {
-        return (int) (Memory.getLong(block) >>> KEY_SHIFT) & MAX_KEY_LENGTH;
+        long header = Memory.getLong(block);
+        return formIn((int) header) == LONG_FORM
+                ? (int) (header >>> KEY_SHIFT) & MAX_KEY_LENGTH
+                : SmallRow.keyLength((int) header);
     }
 
+    /** Of a block in the long form. */
     static int valueLength(long block) {
         return (int) (Memory.getLong(block) >>> VALUE_SHIFT);
     }
 
     static long keyAddress(long block) {
-        return block + HEADER_BYTES;
+        return block + (formIn(lowHalf(block)) == LONG_FORM ? HEADER_BYTES : SmallRow.HEADER_BYTES);
     }
 }

@@ -18,6 +18,9 @@ final class BlockHeap {
     static final int NO_CHUNK = 0;
     static final long TOLERATED_WASTE_BYTES = 2L * AddressSpace.CHUNK_BYTES;
 
+    /** An empty chunk is given back at little cost, however small the waste is. Two may be the ones in use. */
+    private static final int TOLERATED_EMPTY_CHUNKS = 2;
+
     /** Waste is limited to this share of the bytes that are handed out, and compaction is due at half the limit. */
     private static final int WASTE_DIVISOR = 4;
     /** Near the ceiling the limit falls, but not below this share: compaction would cost too much. */
@@ -28,6 +31,9 @@ final class BlockHeap {
     private static final int INDEX_RUN_BYTES = 128 * 1024;
 
     private static final int LARGE_INDEX_BLOCK_BYTES = 512;
+
+    /** A smaller store keeps its segments among its rows. */
+    private static final int CHUNKS_FOR_SEGMENTS_APART = 16;
     /** Links have the form of index entries, so that a search which strays into a hole finds only real addresses. */
     private static final int NEXT_HOLE = Block.HEADER_BYTES;
 
@@ -37,17 +43,31 @@ final class BlockHeap {
     private final IntArrayList chunks = new IntArrayList();
     private int[] handedOutByChunk = new int[0];
     private long handedOutBytes;
-    private long fresh;
-    private long freshLimit;
+    private int emptyChunks;
+    private final FreshSpace forAnything = new FreshSpace();
+
+    /** Segments are replaced by larger ones all through a table's growth. Apart from rows, they leave whole chunks empty. */
+    private final FreshSpace forSegments = new FreshSpace();
+
     private long freshBytesTaken;
     private int retiringChunk = NO_CHUNK;
     private long ceilingBytes = Long.MAX_VALUE;
     private volatile long reservedBytes;
     private volatile boolean wasteful;
 
+    /** The rest of a chunk, which was never handed out. */
+    private static final class FreshSpace {
+        long next;
+        long limit;
+
+        boolean liesIn(int chunk) {
+            return AddressSpace.chunkOf(limit) == chunk;
+        }
+    }
+
     /** The first chunk is untouched, so that a small store costs only the pages that it fills. */
     BlockHeap() {
-        addChunk(ChunkSupply.SHARED.takeUntouched());
+        addChunk(ChunkSupply.SHARED.takeUntouched(), forAnything);
     }
 
     /** Fills the start of the array with {@link Block#LOOSE} blocks, at most {@code wanted}, and returns how many. */
@@ -103,12 +123,14 @@ final class BlockHeap {
         Block.setKind(hole, Block.LOOSE);
     }
 
-    /** Picks the emptiest chunk but the newest, and stops listing what is given back in it. */
+    /** Picks the emptiest chunk that has no fresh space in use, and stops listing what is given back in it. */
     synchronized int startRetiring() {
-        retiringChunk = chunks.getInt(0);
-        for (int i = 1; i < chunks.size() - 1; i++) {
-            if (handedOutByChunk[chunks.getInt(i)] < handedOutByChunk[retiringChunk]) {
-                retiringChunk = chunks.getInt(i);
+        int least = Integer.MAX_VALUE;
+        for (int i = 0; i < chunks.size(); i++) {
+            int chunk = chunks.getInt(i);
+            if (handedOutByChunk[chunk] < least && !forAnything.liesIn(chunk) && !forSegments.liesIn(chunk)) {
+                least = handedOutByChunk[chunk];
+                retiringChunk = chunk;
             }
         }
         return retiringChunk;
@@ -122,6 +144,7 @@ final class BlockHeap {
         }
         int index = chunks.indexOf(retiringChunk);
         chunks.removeAt(index);
+        emptyChunks--;
         countChunks();
         ChunkSupply.SHARED.giveBack(retiringChunk);
         retiringChunk = NO_CHUNK;
@@ -174,7 +197,10 @@ final class BlockHeap {
 
     /** Reserved bytes that are neither handed out nor fresh. */
     long wastedBytes() {
-        return reservedBytes - handedOutBytes - (freshLimit - fresh);
+        return reservedBytes
+                - handedOutBytes
+                - (forAnything.limit - forAnything.next)
+                - (forSegments.limit - forSegments.next);
     }
 
     /** Any thread may call this. */
@@ -188,14 +214,18 @@ final class BlockHeap {
     }
 
     private void judgeWaste() {
-        if (wasteful != (wastedBytes() > TOLERATED_WASTE_BYTES + wasteLimit() / 2)) {
+        if (wasteful
+                != (emptyChunks > TOLERATED_EMPTY_CHUNKS || wastedBytes() > TOLERATED_WASTE_BYTES + wasteLimit() / 2)) {
             wasteful = !wasteful;
         }
     }
 
     private void cutRun(int sizeClass) {
         int bytes = SizeClass.bytes(sizeClass);
-        if (SizeClass.isIndex(sizeClass) && bytes >= LARGE_INDEX_BLOCK_BYTES && chunks.size() > 1) {
+        if (SizeClass.isIndex(sizeClass)
+                && !SizeClass.isSegment(sizeClass)
+                && bytes >= LARGE_INDEX_BLOCK_BYTES
+                && chunks.size() > 1) {
             for (int run = bytes; run < INDEX_RUN_BYTES; run += bytes) {
                 addHole(takeFresh(sizeClass), sizeClass);
             }
@@ -218,28 +248,32 @@ final class BlockHeap {
 
     private long takeFresh(int sizeClass) {
         int bytes = SizeClass.bytes(sizeClass);
-        int padding = SizeClass.isIndex(sizeClass) ? (int) -fresh & (LINE_BYTES - 1) : 0;
+        FreshSpace space = SizeClass.isSegment(sizeClass) && chunks.size() >= CHUNKS_FOR_SEGMENTS_APART
+                ? forSegments
+                : forAnything;
+        int padding = SizeClass.isIndex(sizeClass) ? (int) -space.next & (LINE_BYTES - 1) : 0;
         padding += padding > 0 && padding < SizeClass.MIN_BYTES ? LINE_BYTES : 0;
-        if (fresh + padding + bytes > freshLimit) {
-            addChunk(ChunkSupply.SHARED.takeHuge());
+        if (space.next + padding + bytes > space.limit) {
+            addChunk(ChunkSupply.SHARED.takeHuge(), space);
         } else if (padding > 0) {
-            Block.format(fresh, Block.LOOSE, SizeClass.of(padding), 0);
-            fresh += padding;
+            Block.format(space.next, Block.LOOSE, SizeClass.of(padding), 0);
+            space.next += padding;
         }
-        long block = fresh;
-        fresh += bytes;
+        long block = space.next;
+        space.next += bytes;
         freshBytesTaken += bytes;
         return block;
     }
 
-    private void addChunk(int chunk) {
+    private void addChunk(int chunk, FreshSpace space) {
         chunks.addInt(chunk);
+        emptyChunks++;
         countChunks();
         if (chunk >= handedOutByChunk.length) {
             handedOutByChunk = Arrays.copyOf(handedOutByChunk, 2 * chunk);
         }
-        fresh = AddressSpace.startOf(chunk);
-        freshLimit = fresh + AddressSpace.CHUNK_BYTES - GUARD_BYTES;
+        space.next = AddressSpace.startOf(chunk);
+        space.limit = space.next + AddressSpace.CHUNK_BYTES - GUARD_BYTES;
     }
 
     private void countChunks() {
@@ -247,7 +281,9 @@ final class BlockHeap {
     }
 
     private void count(long block, int bytes) {
-        handedOutByChunk[AddressSpace.chunkOf(block)] += bytes;
+        int before = handedOutByChunk[AddressSpace.chunkOf(block)];
+        handedOutByChunk[AddressSpace.chunkOf(block)] = before + bytes;
+        emptyChunks += Integer.signum(before) - Integer.signum(before + bytes);
         handedOutBytes += bytes;
     }
 }

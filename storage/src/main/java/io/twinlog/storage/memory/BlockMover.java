@@ -1,5 +1,6 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.storage.offheap.Memory;
 
 /** Moves a table's block elsewhere, and mends whatever points to it. For the store's sole owner. */
@@ -8,7 +9,7 @@ final class BlockMover {
     private final RowEditor editor;
     private final IndexKeeper keeper;
     private final TableSet set;
-    private byte[] key = new byte[0];
+    private final ByteSink keyBytes = new ByteSink();
 
     BlockMover(TableSet set, TableAccess sole) {
         this.set = set;
@@ -32,11 +33,12 @@ final class BlockMover {
 
     private void rowMoved(MemoryTable table, long row, long copy) {
         int length = readKey(row);
+        byte[] key = keyBytes.array();
         cursor.open(table, table.hash(key, 0, length), key, 0, length, KeyCursor.WRITE);
         if (cursor.findRow(key, 0, length) != row) {
             throw new IllegalStateException("a row is missing from its table's index");
         }
-        TaggedAddress.repoint(editor.cellOf(row), copy);
+        editor.repoint(row, copy);
         RowLayout.rowMoved(copy);
         if (table.secondaries.length > 0) {
             keeper.rowMoved(table, new RowKey(key, 0, length), row, copy);
@@ -46,9 +48,9 @@ final class BlockMover {
 
     private void separatorMoved(MemoryTable table, long separator, long copy) {
         int length = readKey(separator);
-        long node = table.index == null ? table.root : TaggedAddress.blockAt(cellOf(table, Separator.hash(separator)));
+        long node = table.index == null ? table.root : Bucket.block(cellOf(table, Separator.hash(separator)));
         while (TreeNode.isInner(node)) {
-            int index = TreeNode.childIndex(node, key, 0, length);
+            int index = TreeNode.childIndex(node, keyBytes.array(), 0, length);
             if (index > 0 && TreeNode.separator(node, index - 1) == separator) {
                 TaggedAddress.repoint(TreeNode.separatorCell(node, index - 1), copy);
                 return;
@@ -62,10 +64,10 @@ final class BlockMover {
         int sizeClass = Block.sizeClass(block);
         if (!SizeClass.isIndex(sizeClass)) {
             set.leasedRowMoved(block, copy);
-        } else if (sizeClass == SizeClass.SEGMENT) {
+        } else if (SizeClass.isSegment(sizeClass)) {
             table.hashIndex().segmentMoved(copy);
         } else if (sizeClass == SizeClass.OVERFLOW_LINE) {
-            Bucket.overflowMoved(table.hashIndex().bucketOf(Bucket.anyHash(block)), block, copy);
+            Bucket.overflowMoved(table.hashIndex().bucketOf(Bucket.homeOf(block)), block, copy);
         } else {
             nodeMoved(table, block, copy);
         }
@@ -78,7 +80,7 @@ final class BlockMover {
         } else if (table.index == null) {
             table.root = copy;
         } else {
-            TaggedAddress.repoint(cellOf(table, TreeNode.hash(node)), copy);
+            Bucket.repoint(cellOf(table, TreeNode.hash(node)), copy);
         }
         if (TreeNode.isInner(copy)) {
             NodeEdits.claimChildren(copy, 0);
@@ -90,11 +92,7 @@ final class BlockMover {
     }
 
     private int readKey(long block) {
-        int length = Block.keyLength(block);
-        if (key.length < length) {
-            key = new byte[2 * length];
-        }
-        Memory.read(Block.keyAddress(block), key, 0, length);
-        return length;
+        keyBytes.truncate(0);
+        return RowLayout.appendKey(block, keyBytes);
     }
 }

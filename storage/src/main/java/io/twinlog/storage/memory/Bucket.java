@@ -1,54 +1,124 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.storage.offheap.AddressSpace;
 import io.twinlog.storage.offheap.Memory;
 
 /**
- * One cache line of a hash index: a {@link Latch} and seven cells. The entries come first, in no order, and the other
- * cells hold 0. When there are too many, the last cell leads to an overflow line, which has the same layout with a
- * block's header in place of the latch.
+ * One cache line of a hash index: a {@link Latch}, which also counts the entries, and eight cells. A cell holds a block's address
+ * and its <i>tag</i>, the low bits of its hash. The bucket's place implies the other bits. The entries come first, in no
+ * order. When there are too many, the last cell leads to an overflow line, which has the same layout with a block's header in
+ * place of the latch.
+ *
+ * <p>One word holds the last byte of every tag, so that all are compared at once. Six bytes for each cell follow. A cell is named by
+ * the address of the word that ends with them. A search is safe while the bucket changes, though then it may be wrong.
  */
 final class Bucket {
-    static final int CELLS = 7;
+    static final int CELLS = 8;
+    static final int TAG_BITS = 20;
+    static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
-    private static final int LAST_CELL = CELLS * TaggedAddress.BYTES;
+    private static final int TAG_BYTES = Long.BYTES;
+    private static final int CELL_BYTES = 6;
+    private static final int FIRST_CELL = TAG_BYTES + CELL_BYTES;
+    private static final int LAST_CELL = FIRST_CELL + (CELLS - 1) * CELL_BYTES;
+
+    // From the low bits up, a cell's word has two bytes that are not its own, the address, and the rest of the tag.
+    private static final long NOT_OWN = 0xFFFF;
+    private static final int ADDRESS_SHIFT = Short.SIZE - TaggedAddress.ALIGNMENT_BITS;
+    private static final long ADDRESS_MASK = AddressSpace.BYTES - (1 << TaggedAddress.ALIGNMENT_BITS);
+    private static final int TAG_SHIFT = Long.SIZE - TAG_BITS;
+
+    private static final long ONES = 0x0101010101010101L;
+    private static final long LOW_SEVENS = 0x7F * ONES;
+
+    /** An overflow line has a hash of its bucket in the top of its header. */
+    private static final int HOME_SHIFT = Long.SIZE - KeyedHash.TAG_BITS;
 
     private Bucket() {}
 
     static long cell(long line, int index) {
-        return line + Long.BYTES + (long) index * TaggedAddress.BYTES;
+        return line + FIRST_CELL + (long) index * CELL_BYTES;
     }
 
-    /** The cell that holds the hash, or 0. It is safe while the bucket changes, though then it may be wrong. */
+    /** The first cell that has the hash's tag, or 0. */
     static long find(long bucket, int hash) {
-        long cell = findInLine(bucket, hash);
-        return cell != 0 || linked(bucket) == 0 ? cell : findInOverflow(bucket, hash);
+        return findFrom(bucket, candidates(bucket, hash), hash);
     }
 
-    /** The hash's block if it is in this line, else the overflow line or 0. It has no branch to mispredict. */
-    static long guess(long line, int hash) {
-        int matches = matches(line, hash) | linked(line) << (CELLS - 1);
-        long block = TaggedAddress.blockAt(cell(line, Integer.numberOfTrailingZeros(matches | 1 << (CELLS - 1))));
-        return block & (-matches >> 31);
+    /** The next such cell, or 0. */
+    static long findAfter(long cell, int hash) {
+        long line = lineOf(cell);
+        return findFrom(line, candidates(line, hash) & (-2L << (tagShiftOf(cell) + Byte.SIZE - 1)), hash);
     }
 
-    /** {@link #next} without a look at that line. */
+    private static long findFrom(long firstLine, long firstCandidates, int hash) {
+        long line = firstLine;
+        long candidates = firstCandidates;
+        while (true) {
+            if (candidates != 0) {
+                int index = firstOf(candidates);
+                long differences = Memory.getLittleEndian(cell(line, index)) ^ ((long) hash << TAG_SHIFT);
+                if (differences >>> (TAG_SHIFT + Byte.SIZE) == 0 && index < countIn(line)) {
+                    return cell(line, index);
+                }
+                candidates &= candidates - 1;
+            } else {
+                line = next(line);
+                if (line == 0) {
+                    return 0;
+                }
+                candidates = candidates(line, hash);
+            }
+        }
+    }
+
+    /** A bit for each cell of this line whose tag ends in the hash's last byte. The cell may be out of use. */
+    static long candidates(long line, int hash) {
+        long differences = Memory.getLittleEndian(line + TAG_BYTES) ^ ((hash & 0xFF) * ONES);
+        return ~(((differences & LOW_SEVENS) + LOW_SEVENS) | differences | LOW_SEVENS);
+    }
+
+    /** The first candidate's block. If there is none, it is any address at all. */
+    static long guess(long line, long candidates) {
+        return block(cell(line, firstOf(candidates) & (CELLS - 1)));
+    }
+
+    /** 1 if an overflow line follows this one, and otherwise 0. */
+    static int links(long line) {
+        return (int) ((Memory.getLong(line) & Latch.LINKED) >>> Long.numberOfTrailingZeros(Latch.LINKED));
+    }
+
+    /** The overflow line, if this one {@link #links} to any. */
     static long guessNext(long line) {
-        return linked(line) == 0 ? 0 : TaggedAddress.blockAt(line + LAST_CELL);
+        return lineOf(block(line + LAST_CELL));
     }
 
     /** The overflow line after this one, or 0. */
     static long next(long line) {
+        if (!isLinked(line)) {
+            return 0;
+        }
         long next = guessNext(line);
-        return next != 0 && Block.sizeClass(next) == SizeClass.OVERFLOW_LINE ? next : 0;
+        return Block.sizeClass(next) == SizeClass.OVERFLOW_LINE ? next : 0;
+    }
+
+    static long block(long cell) {
+        return (Memory.getLittleEndian(cell) >>> ADDRESS_SHIFT) & ADDRESS_MASK;
+    }
+
+    static int tag(long line, int index) {
+        int rest = (int) (Memory.getLittleEndian(cell(line, index)) >>> TAG_SHIFT);
+        return (rest & ~0xFF) | (Memory.getByte(line + TAG_BYTES + index) & 0xFF);
+    }
+
+    static void repoint(long cell, long block) {
+        long word = Memory.getLittleEndian(cell);
+        Memory.putLittleEndian(cell, (word & ~(ADDRESS_MASK << ADDRESS_SHIFT)) | block << ADDRESS_SHIFT);
     }
 
     /** The entries in this line alone. */
     static int countIn(long line) {
-        int count = -linked(line);
-        for (int i = 0; i < CELLS; i++) {
-            count += Long.signum(TaggedAddress.blockAt(cell(line, i)));
-        }
-        return count;
+        return (int) ((Memory.getLong(line) & Latch.ENTRIES) >>> Long.numberOfTrailingZeros(Latch.ONE_ENTRY));
     }
 
     static int size(long bucket) {
@@ -59,58 +129,56 @@ final class Bucket {
         return size;
     }
 
-    /** Adds an entry whose hash is absent, and returns the bucket's new size. */
-    static int add(long bucket, long entry, Allocator allocator, int owner) {
+    static boolean isEmpty(long bucket) {
+        return countIn(bucket) == 0;
+    }
+
+    /** Adds an entry, and returns the bucket's new size. */
+    static int add(long bucket, int hash, long block, Allocator allocator, int owner) {
         long line = bucket;
         int before = 0;
-        for (; linked(line) != 0; before += CELLS - 1) {
-            line = next(line);
+        for (; isLinked(line); before += CELLS - 1) {
+            line = guessNext(line);
         }
         int count = countIn(line);
         if (count < CELLS) {
-            Memory.putLong(cell(line, count), entry);
+            set(line, count, hash, block);
+            addToWord(line, Latch.ONE_ENTRY);
         } else {
-            long overflow = allocator.allocate(Block.INDEX, owner, SizeClass.OVERFLOW_LINE);
-            clear(overflow);
-            Memory.putLong(cell(overflow, 0), Memory.getLong(line + LAST_CELL));
-            Memory.putLong(cell(overflow, 1), entry);
-            Memory.putLong(line + LAST_CELL, TaggedAddress.of(0, overflow));
-            Memory.putLong(line, Memory.getLong(line) | Latch.LINKED);
+            overflow(line, hash, block, allocator.allocate(Block.INDEX, owner, SizeClass.OVERFLOW_LINE));
         }
         return before + count + 1;
+    }
+
+    private static void overflow(long full, int hash, long block, long overflow) {
+        move(full, CELLS - 1, cell(overflow, 0));
+        set(overflow, 1, hash, block);
+        addToWord(overflow, 2 * Latch.ONE_ENTRY + ((long) hash << HOME_SHIFT));
+        repoint(full + LAST_CELL, overflow);
+        addToWord(full, Latch.LINKED - Latch.ONE_ENTRY);
     }
 
     /** Empties a cell, and moves the bucket's last entry into it. */
     static void remove(long bucket, long cell, Allocator allocator) {
         long previous = 0;
         long line = bucket;
-        while (linked(line) != 0) {
+        while (isLinked(line)) {
             previous = line;
-            line = next(line);
+            line = guessNext(line);
         }
         int left = countIn(line) - 1;
-        Memory.putLong(cell, Memory.getLong(cell(line, left)));
-        Memory.putLong(cell(line, left), 0);
+        move(line, left, cell);
+        addToWord(line, -Latch.ONE_ENTRY);
         if (previous != 0 && left == 1) {
-            Memory.putLong(previous + LAST_CELL, Memory.getLong(cell(line, 0)));
-            Memory.putLong(previous, Memory.getLong(previous) & ~Latch.LINKED);
+            move(line, 0, previous + LAST_CELL);
+            addToWord(previous, Latch.ONE_ENTRY - Latch.LINKED);
             allocator.free(line);
         }
     }
 
-    static boolean isEmpty(long bucket) {
-        return Memory.getLong(cell(bucket, 0)) == 0;
-    }
-
-    static void clear(long line) {
-        for (int i = 0; i < CELLS; i++) {
-            Memory.putLong(cell(line, i), 0);
-        }
-    }
-
-    /** The hash of an entry in a line that is not empty. */
-    static int anyHash(long line) {
-        return TaggedAddress.tag(Memory.getLong(cell(line, 0)));
+    /** A hash of the bucket that an overflow line belongs to. */
+    static int homeOf(long overflow) {
+        return (int) (Memory.getLong(overflow) >>> HOME_SHIFT);
     }
 
     static void overflowMoved(long bucket, long overflow, long copy) {
@@ -121,40 +189,42 @@ final class Bucket {
                 throw new IllegalStateException("an overflow line is missing from its bucket");
             }
         }
-        TaggedAddress.repoint(line + LAST_CELL, copy);
+        repoint(line + LAST_CELL, copy);
     }
 
-    private static long findInOverflow(long bucket, int hash) {
-        for (long line = next(bucket); line != 0; line = next(line)) {
-            long cell = findInLine(line, hash);
-            if (cell != 0) {
-                return cell;
-            }
-        }
-        return 0;
+    private static void set(long line, int index, int hash, long block) {
+        setCell(cell(line, index), (long) (hash & ~0xFF) << TAG_SHIFT | block << ADDRESS_SHIFT);
+        Memory.putByte(line + TAG_BYTES + index, (byte) hash);
     }
 
-    private static long findInLine(long line, int hash) {
-        int matches = matches(line, hash);
-        // Empty cells and links have the tag 0.
-        if (hash == 0) {
-            matches &= (1 << countIn(line)) - 1;
-        }
-        return matches == 0 ? 0 : cell(line, Integer.numberOfTrailingZeros(matches));
+    private static void move(long line, int index, long to) {
+        setCell(to, Memory.getLittleEndian(cell(line, index)) & ~NOT_OWN);
+        Memory.putByte(lineOf(to) + TAG_BYTES + tagShiftOf(to) / Byte.SIZE, Memory.getByte(line + TAG_BYTES + index));
     }
 
-    /** One bit for each cell whose tag is the hash. */
-    private static int matches(long line, int hash) {
-        return (match(line, 0, hash) | match(line, 1, hash))
-                | (match(line, 2, hash) | match(line, 3, hash))
-                | (match(line, 4, hash) | match(line, 5, hash) | match(line, 6, hash));
+    /** One store, so that no search sees half of an address. */
+    private static void setCell(long cell, long word) {
+        Memory.putLittleEndian(cell, (Memory.getLittleEndian(cell) & NOT_OWN) | word);
     }
 
-    private static int match(long line, int index, int hash) {
-        return ((TaggedAddress.tag(Memory.getLong(cell(line, index))) ^ hash) - 1) >>> 31 << index;
+    private static boolean isLinked(long line) {
+        return (Memory.getLong(line) & Latch.LINKED) != 0;
     }
 
-    private static int linked(long line) {
-        return Long.bitCount(Memory.getLong(line) & Latch.LINKED);
+    private static void addToWord(long line, long change) {
+        Memory.putLong(line, Memory.getLong(line) + change);
+    }
+
+    private static int firstOf(long candidates) {
+        return Long.numberOfTrailingZeros(candidates) >>> 3;
+    }
+
+    private static long lineOf(long cell) {
+        return cell & -SizeClass.LINE_BYTES;
+    }
+
+    /** Where a cell's byte lies in the word of tags. */
+    private static int tagShiftOf(long cell) {
+        return (((int) cell & (SizeClass.LINE_BYTES - 1)) - FIRST_CELL) / CELL_BYTES * Byte.SIZE;
     }
 }

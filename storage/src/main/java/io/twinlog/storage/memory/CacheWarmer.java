@@ -33,16 +33,10 @@ final class CacheWarmer {
 
     /** Adds a block whose size is not known until its header has been loaded. */
     void addBlock(long block) {
-        addBlock(block, true);
-    }
-
-    /** @param whole false for its start alone */
-    void addBlock(long block, boolean whole) {
         if (blockCount == CAPACITY) {
             load();
         }
-        blocks[blockCount] = block;
-        blockCount += whole ? 1 : 0;
+        blocks[blockCount++] = block;
         add(block);
         add(block + LINE_BYTES - 1);
     }

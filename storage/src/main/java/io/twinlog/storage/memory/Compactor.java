@@ -101,7 +101,9 @@ final class Compactor {
                 int bytes = Block.bytes(block);
                 cursor += bytes;
                 walkedBytes += bytes;
-                units += 1 + bytes / BYTES_PER_UNIT + visit(block);
+                // Passing a large block that is free touches only its header.
+                int touched = Block.kind(block) <= Block.LOOSE ? Math.min(bytes, SizeClass.MOST_FINE_BYTES) : bytes;
+                units += 1 + touched / BYTES_PER_UNIT + visit(block);
             }
         }
         if (unfinished != isUnderWay()) {

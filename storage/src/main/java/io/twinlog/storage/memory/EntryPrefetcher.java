@@ -25,7 +25,7 @@ final class EntryPrefetcher {
     }
 
     private final TableAccess access;
-    private final Prefetcher prefetcher;
+    private final TreePrefetcher prefetcher;
     private final EntryKeys before = new EntryKeys();
     private final EntryKeys after = new EntryKeys();
     private final ByteSink oldValue = new ByteSink();
@@ -35,7 +35,7 @@ final class EntryPrefetcher {
     private int writeCount;
     private int entryCount;
 
-    EntryPrefetcher(TableAccess access, Prefetcher prefetcher) {
+    EntryPrefetcher(TableAccess access, TreePrefetcher prefetcher) {
         this.prefetcher = prefetcher;
         this.access = access;
     }
@@ -106,7 +106,7 @@ final class EntryPrefetcher {
         }
         int at = entryBytes.size();
         entryBytes.writeRaw(entry.array(), entry.offset(), entry.length());
-        prefetcher.addEntry(
+        prefetcher.add(
                 index.entries(), entries.get(entryCount++).set(entryBytes.array(), at, entry.length(), 0), holder);
     }
 }

@@ -1,67 +1,84 @@
 package io.twinlog.storage.memory;
 
-import io.twinlog.storage.offheap.Memory;
+import io.twinlog.protocol.ByteSink;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A map from a hash to one block, by extendible hashing: a directory, indexed by the top bits of the hash, leads to
- * {@link Segment}s. It grows and shrinks one segment at a time, so nothing is ever rehashed as a whole.
+ * A map from hashes to blocks, by extendible hashing: a directory, indexed by the top bits of the hash, leads to
+ * {@link Segment}s. It grows and shrinks one segment at a time, so nothing is ever rehashed as a whole. {@link SegmentSizing} says when.
  *
- * <p>A writer splits or merges segments only if no other access holds a latch in them, and its own latches pass to the
+ * <p>A writer replaces segments only if no other access holds a latch in them, and its own latches pass to the
  * new buckets. Otherwise overflow lines take the entries. A segment that grows far too full is left to maintenance.
  */
 final class HashIndex {
-    static final int HASH_LIMIT = 1 << TaggedAddress.TAG_BITS;
+    static final int HASH_LIMIT = 1 << KeyedHash.TAG_BITS;
 
-    /** No shared counter says how full a segment is. It is counted when one of its buckets gets this large. */
-    private static final int LARGE_BUCKET = 13;
-    /**
-     * A bucket gets this large only if hashes are bunched, as when a copy arrives in hash order. Its segment is then
-     * split early.
-     */
-    private static final int BUNCHED_BUCKET = 28;
+    /** From this depth on, a bucket has so few hashes that their tags tell them apart. */
+    private static final int EXACT_DEPTH = 2;
 
-    private static final int SPLIT_AT = Segment.BUCKETS * 13 / 2;
-    private static final int MERGED_PER_BUCKET = 3;
-    private static final int SAMPLED_BUCKETS = 8;
-    private static final int FILLED_SAMPLE = 16;
     private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
 
+    final SegmentSizing sizing;
+
     private final int owner;
-    /** One hash in each segment that is overdue for a split. */
+    private final @Nullable KeyedHash ofWholeKeys;
+    private final int leastDepth;
+
+    /** One hash in each segment that is overdue to grow. */
     private final IntHashSet overdue = new IntHashSet();
-    /** Each entry is a {@link TaggedAddress} of a segment, tagged with its depth. Changed only under the monitor. */
+
+    /** Changed only under the monitor. A segment is freed only once it has been replaced here. */
     private volatile long[] directory = new long[1];
 
-    HashIndex(Allocator allocator, int owner) {
+    /** @param ofWholeKeys null if the table has groups. The index then starts large enough for equal tags to mean equal hashes */
+    HashIndex(TableSet set, int owner, @Nullable KeyedHash ofWholeKeys) {
         this.owner = owner;
-        install(Segment.create(allocator, owner, 0), 0);
+        this.ofWholeKeys = ofWholeKeys;
+        this.sizing = new SegmentSizing(set, owner);
+        this.leastDepth = ofWholeKeys == null ? EXACT_DEPTH : 0;
+        for (int hash = 0; hash < HASH_LIMIT; hash += HASH_LIMIT >>> leastDepth) {
+            install(Segment.create(set.ownersAllocator, owner, hash, leastDepth, 0));
+        }
     }
 
-    /** The directory's entry. A bucket that is found through it is the right one only while that stays the same. */
-    long entryOf(int hash) {
-        long[] entries = directory;
-        return (long) ENTRY.getAcquire(entries, hash >>> shiftOf(entries));
+    /** A bucket that is found through the segment is the right one only while this stays the same. */
+    long segmentOf(int hash) {
+        long[] segments = directory;
+        return (long) ENTRY.getAcquire(segments, hash >>> shiftOf(segments));
     }
 
-    static long bucketIn(long entry, int hash) {
-        return Segment.bucket(TaggedAddress.block(entry), Segment.bucketIndex(depthIn(entry), hash));
+    static long bucketIn(long segment, int hash) {
+        return Segment.bucket(segment, Segment.bucketIndex(segment, hash));
     }
 
     long bucketOf(int hash) {
-        return bucketIn(entryOf(hash), hash);
+        return bucketIn(segmentOf(hash), hash);
     }
 
     /** How many of the top bits all the hashes of this one's segment share. */
     int depthOf(int hash) {
-        return depthIn(entryOf(hash));
+        return Segment.depth(segmentOf(hash));
     }
 
     /** The first hash of the next bucket, or {@link #HASH_LIMIT}. */
     int hashAfterBucketOf(int hash) {
-        return (hash | (span(depthIn(entryOf(hash)) + Segment.BUCKET_BITS) - 1)) + 1;
+        long segment = segmentOf(hash);
+        return (hash & -Segment.span(segment))
+                + Segment.offsetOfBucket(segment, Segment.bucketIndex(segment, hash) + 1);
+    }
+
+    /** The hash of an entry in a bucket that cannot change. */
+    int hashAt(long line, int index, int depth, int hashAfterBucket, ByteSink scratch) {
+        if (depth < EXACT_DEPTH && ofWholeKeys != null) {
+            scratch.truncate(0);
+            int length = RowLayout.appendKey(Bucket.block(Bucket.cell(line, index)), scratch);
+            return ofWholeKeys.tag(scratch.array(), 0, length);
+        }
+        int last = hashAfterBucket - 1;
+        return last - ((last - Bucket.tag(line, index)) & Bucket.TAG_MASK);
     }
 
     /** Latches the hash's bucket for writing and returns it, or returns 0 at once. */
@@ -70,198 +87,165 @@ final class HashIndex {
         return latches.tryTakeExclusive(bucket) ? bucket : 0;
     }
 
-    /** Runs after an insert that left the hash's bucket with this size. Returns true if maintenance must split it. */
+    /** Runs after an insert that left the hash's bucket with this size. Returns true if maintenance must make it grow. */
     boolean grew(int hash, int bucketSize, Allocator allocator, HeldLatches latches) {
-        return bucketSize >= LARGE_BUCKET && !splitWhileFull(hash, allocator, latches);
+        return bucketSize >= SegmentSizing.LARGE_BUCKET && !growWhileFull(hash, allocator, latches);
     }
 
     /** Runs after a delete that emptied the hash's bucket. */
-    void shrank(int hash, int leastDepth, Allocator allocator, HeldLatches latches) {
-        boolean merged = true;
-        while (merged && depthOf(hash) > leastDepth && isWorthMerging(hash)) {
-            merged = tryMerge(hash, allocator, latches);
+    void shrank(int hash, int shallowest, Allocator allocator, HeldLatches latches) {
+        boolean smaller = true;
+        while (smaller && SegmentSizing.isSparse(segmentOf(hash), hash)) {
+            long segment = segmentOf(hash);
+            int size = Segment.size(segment);
+            smaller = size > 0
+                    ? tryResize(segment, 0, Math.max(0, size - Segment.SIZES_PER_DOUBLING), allocator, latches)
+                    : Segment.depth(segment) > Math.max(leastDepth, shallowest) && tryMerge(hash, allocator, latches);
         }
     }
 
-    /** Splits one overdue segment, and returns false if there was none. For the sole owner. */
-    synchronized boolean splitOverdue(Allocator allocator, HeldLatches latches) {
+    /** Makes one overdue segment grow, and returns false if there was none. For the sole owner. */
+    synchronized boolean growOverdue(Allocator allocator, HeldLatches latches) {
         if (overdue.isEmpty()) {
             return false;
         }
         int hash = overdue.iterator().nextValue();
         overdue.remove(hash);
-        splitWhileFull(hash, allocator, latches);
+        growWhileFull(hash, allocator, latches);
         return true;
     }
 
-    void segmentMoved(long segment) {
-        publish(segment, depthIn(entryOf(Segment.firstHash(segment))));
+    void segmentMoved(long block) {
+        publish(Segment.movedTo(segmentOf(Segment.firstHash(block)), block));
     }
 
     /** Returns false if the segment is overdue. */
-    private boolean splitWhileFull(int hash, Allocator allocator, HeldLatches latches) {
+    private boolean growWhileFull(int hash, Allocator allocator, HeldLatches latches) {
         while (true) {
-            long entry = entryOf(hash);
-            long segment = TaggedAddress.block(entry);
-            int bucketSize = Bucket.size(bucketIn(entry, hash));
-            int size = expectedSize(entry, hash);
-            if (size < SPLIT_AT && bucketSize < BUNCHED_BUCKET) {
+            long segment = segmentOf(hash);
+            int bucketSize = Bucket.size(bucketIn(segment, hash));
+            int wanted = sizing.wantedBuckets(segment, bucketSize);
+            if (wanted <= Segment.buckets(segment)) {
                 return true;
             }
-            if (Segment.isHeldByOthers(segment, latches.mine) || !trySplit(entry, allocator, latches)) {
-                return (size < SPLIT_AT * 3 / 2 && bucketSize < 2 * BUNCHED_BUCKET) || !noteOverdue(segment, hash);
+            int deeper = SegmentSizing.splits(segment, bucketSize, wanted) ? 1 : 0;
+            if (!tryResize(segment, deeper, SegmentSizing.sizeFor(wanted >> deeper), allocator, latches)) {
+                return !sizing.isOverdue(segment, bucketSize) || !noteOverdue(segment, hash);
             }
         }
     }
 
-    /**
-     * The entries in the hash's segment. A copy fills a segment from its start, so one whose end is still sparse is judged by
-     * the buckets before this hash, with a margin for chance. It is then split before most of its entries have come.
-     */
-    private static int expectedSize(long entry, int hash) {
-        long segment = TaggedAddress.block(entry);
-        if (Segment.size(segment, Segment.BUCKETS - SAMPLED_BUCKETS, SAMPLED_BUCKETS) > 2 * SAMPLED_BUCKETS) {
-            return Segment.size(segment, 0, Segment.BUCKETS);
-        }
-        int first = Segment.bucketIndex(depthIn(entry), hash) - FILLED_SAMPLE;
-        return first < 0 ? 0 : Segment.size(segment, first, FILLED_SAMPLE) * (Segment.BUCKETS / FILLED_SAMPLE) * 3 / 4;
-    }
-
-    /** A segment is noted by a hash in its fullest bucket, since that may be the only reason to split it. */
+    /** A segment is noted by a hash in its fullest bucket, since that may be the only reason for it to grow. */
     private synchronized boolean noteOverdue(long segment, int hash) {
         for (IntHashSet.IntIterator noted = overdue.iterator(); noted.hasNext(); ) {
-            if (TaggedAddress.block(entryOf(noted.nextValue())) == segment) {
+            if (segmentOf(noted.nextValue()) == segment) {
                 return false;
             }
         }
         return overdue.add(hash);
     }
 
-    private synchronized boolean trySplit(long entry, Allocator allocator, HeldLatches latches) {
-        long segment = TaggedAddress.block(entry);
-        if (!Segment.tryFreeze(segment, latches.mine)) {
+    /**
+     * Nobody else can replace the segment meanwhile, since the caller has a bucket of it.
+     *
+     * @param deeper 1 to split it, and otherwise 0
+     */
+    private boolean tryResize(long segment, int deeper, int size, Allocator allocator, HeldLatches latches) {
+        if (Segment.isHeldByOthers(segment, latches.mine) || !Segment.tryFreeze(segment, latches.mine)) {
             return false;
         }
-        int depth = depthIn(entry) + 1;
-        if (1 << depth > directory.length) {
-            doubleDirectory();
+        int first = Segment.firstHash(segment);
+        int depth = Segment.depth(segment) + deeper;
+        long low = Segment.create(allocator, owner, first, depth, size);
+        long high = deeper == 0 ? low : Segment.create(allocator, owner, first + Segment.span(low), depth, size);
+        copyEntries(segment, low, high, allocator, latches);
+        install(low);
+        if (high != low) {
+            install(high);
         }
-        long low = Segment.create(allocator, owner, Segment.firstHash(segment));
-        long high = Segment.create(allocator, owner, Segment.firstHash(segment) + span(depth));
-        for (int i = 0; i < Segment.BUCKETS; i++) {
-            long bucket = Segment.bucket(segment, i);
-            long half = i < Segment.BUCKETS / 2 ? low : high;
-            copyEntries(bucket, half, depth, allocator);
-            latches.adopt(Segment.bucket(half, 2 * i % Segment.BUCKETS), Latch.holding(bucket));
-            latches.adopt(Segment.bucket(half, 2 * i % Segment.BUCKETS + 1), Latch.holding(bucket));
-        }
-        install(low, depth);
-        install(high, depth);
         Segment.free(segment, allocator);
         return true;
     }
 
-    /** Looks at more and more buckets, so that a delete in a segment that is well filled loads one more line at most. */
-    private boolean isWorthMerging(int hash) {
-        long entry = entryOf(hash);
-        int depth = depthIn(entry);
-        int index = Segment.bucketIndex(depth, hash);
-        long segment = TaggedAddress.block(entry);
-        if (!Bucket.isEmpty(Segment.bucket(segment, index ^ 1))) {
-            return false;
-        }
-        long buddyEntry = entryOf(hash ^ span(depth));
-        long buddy = TaggedAddress.block(buddyEntry);
-        return depthIn(buddyEntry) == depth
-                && areSparse(segment, buddy, index & -SAMPLED_BUCKETS, SAMPLED_BUCKETS)
-                && areSparse(segment, buddy, 0, Segment.BUCKETS)
-                && !isBunched(segment)
-                && !isBunched(buddy);
-    }
-
-    private static boolean areSparse(long segment, long buddy, int first, int buckets) {
-        return Segment.size(segment, first, buckets) + Segment.size(buddy, first, buckets)
-                <= MERGED_PER_BUCKET * buckets;
-    }
-
-    /** Half the limit, so that the next insert does not undo a merge. */
-    private static boolean isBunched(long segment) {
-        for (int i = 0; i < Segment.BUCKETS; i += 2) {
-            if (Segment.size(segment, i, 2) > BUNCHED_BUCKET / 2) {
-                return true;
-            }
-        }
-        return false;
-    }
-
+    /** The monitor keeps the other segment from being freed. */
     private synchronized boolean tryMerge(int hash, Allocator allocator, HeldLatches latches) {
-        int depth = depthIn(entryOf(hash));
-        int lowHash = hash & -span(depth - 1);
-        long lowEntry = entryOf(lowHash);
-        long highEntry = entryOf(lowHash + span(depth));
-        long low = TaggedAddress.block(lowEntry);
-        long high = TaggedAddress.block(highEntry);
-        if (depthIn(lowEntry) != depthIn(highEntry) || !Segment.tryFreeze(low, latches.mine)) {
+        long own = segmentOf(hash);
+        int buddyHash = hash ^ Segment.span(own);
+        long buddy = segmentOf(buddyHash);
+        if (Segment.depth(buddy) != Segment.depth(own)
+                || Segment.size(buddy) > 0
+                || !SegmentSizing.isSparse(buddy, buddyHash)
+                || !Segment.tryFreeze(own, latches.mine)) {
             return false;
         }
-        if (!Segment.tryFreeze(high, latches.mine)) {
-            Segment.thaw(low, Segment.BUCKETS);
+        if (!Segment.tryFreeze(buddy, latches.mine)) {
+            Segment.thaw(own, Segment.buckets(own));
             return false;
         }
-        long merged = Segment.create(allocator, owner, lowHash);
-        for (int i = 0; i < 2 * Segment.BUCKETS; i++) {
-            long bucket = Segment.bucket(i < Segment.BUCKETS ? low : high, i % Segment.BUCKETS);
-            copyEntries(bucket, merged, depth - 1, allocator);
-            latches.adopt(Segment.bucket(merged, i / 2), Latch.holding(bucket));
-        }
-        install(merged, depth - 1);
-        Segment.free(low, allocator);
-        Segment.free(high, allocator);
+        long merged = Segment.create(allocator, owner, hash & (-2 * Segment.span(own)), Segment.depth(own) - 1, 0);
+        copyEntries(own, merged, merged, allocator, latches);
+        copyEntries(buddy, merged, merged, allocator, latches);
+        install(merged);
+        Segment.free(own, allocator);
+        Segment.free(buddy, allocator);
         return true;
     }
 
-    private void copyEntries(long bucket, long segment, int depth, Allocator allocator) {
-        for (long line = bucket; line != 0; line = Bucket.next(line)) {
-            for (int i = Bucket.countIn(line) - 1; i >= 0; i--) {
-                long entry = Memory.getLong(Bucket.cell(line, i));
-                long target = Segment.bucket(segment, Segment.bucketIndex(depth, TaggedAddress.tag(entry)));
-                Bucket.add(target, entry, allocator, owner);
+    /** Gives the entries and the latches of each half of a frozen segment to a new one. */
+    private void copyEntries(long segment, long low, long high, Allocator allocator, HeldLatches latches) {
+        Segment.touchOverflowLines(segment);
+        int end = Segment.firstHash(segment);
+        for (int i = 0; i < Segment.buckets(segment); i++) {
+            int first = end;
+            end = Segment.firstHash(segment) + Segment.offsetOfBucket(segment, i + 1);
+            long target = i < Segment.buckets(segment) / 2 ? low : high;
+            long bucket = Segment.bucket(segment, i);
+            copyBucket(bucket, Segment.depth(segment), end, target, allocator);
+            if (Latch.holding(bucket) != 0) {
+                for (int heir = Segment.bucketIndex(target, first);
+                        heir <= Segment.bucketIndex(target, end - 1);
+                        heir++) {
+                    latches.adopt(Segment.bucket(target, heir), Latch.holding(bucket));
+                }
             }
         }
     }
 
-    private void install(long segment, int depth) {
-        Segment.open(segment);
-        publish(segment, depth);
+    private void copyBucket(long bucket, int depth, int hashAfterBucket, long target, Allocator allocator) {
+        for (long line = bucket; line != 0; line = Bucket.next(line)) {
+            for (int i = Bucket.countIn(line) - 1; i >= 0; i--) {
+                int hash = hashAt(line, i, depth, hashAfterBucket, allocator.scratch);
+                Bucket.add(bucketIn(target, hash), hash, Bucket.block(Bucket.cell(line, i)), allocator, owner);
+            }
+        }
     }
 
-    private void publish(long segment, int depth) {
-        long[] entries = directory;
-        int first = Segment.firstHash(segment) >>> shiftOf(entries);
-        for (int i = first; i < first + (entries.length >>> depth); i++) {
-            ENTRY.setRelease(entries, i, TaggedAddress.of(depth, segment));
+    private void install(long segment) {
+        Segment.open(segment);
+        publish(segment);
+    }
+
+    private synchronized void publish(long segment) {
+        while (1 << Segment.depth(segment) > directory.length) {
+            doubleDirectory();
+        }
+        long[] segments = directory;
+        int first = Segment.firstHash(segment) >>> shiftOf(segments);
+        for (int i = first; i < first + (segments.length >>> Segment.depth(segment)); i++) {
+            ENTRY.setRelease(segments, i, segment);
         }
     }
 
     private void doubleDirectory() {
-        long[] entries = directory;
-        long[] wider = new long[2 * entries.length];
+        long[] segments = directory;
+        long[] wider = new long[2 * segments.length];
         for (int i = 0; i < wider.length; i++) {
-            wider[i] = entries[i / 2];
+            wider[i] = segments[i / 2];
         }
         directory = wider;
     }
 
-    private static int shiftOf(long[] entries) {
-        return TaggedAddress.TAG_BITS - Integer.numberOfTrailingZeros(entries.length);
-    }
-
-    private static int depthIn(long entry) {
-        return TaggedAddress.tag(entry);
-    }
-
-    /** The number of hashes that a segment of this depth covers. */
-    private static int span(int depth) {
-        return HASH_LIMIT >>> depth;
+    private static int shiftOf(long[] segments) {
+        return KeyedHash.TAG_BITS - Integer.numberOfTrailingZeros(segments.length);
     }
 }

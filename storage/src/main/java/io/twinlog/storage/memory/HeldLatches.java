@@ -30,6 +30,9 @@ final class HeldLatches {
     /** A crowded leaf that has no holder is taken whole this often, so that one chance meeting is forgotten. */
     private static final int TRIAL_INTERVAL = 16;
 
+    /** A group waits for so many turns in all, which is a few microseconds. Undoing a run and repeating it takes as long. */
+    private static final int PATIENCE = 256;
+
     /** This access's bit among the holders, or 0 if it takes no latches. */
     final long mine;
 
@@ -43,6 +46,10 @@ final class HeldLatches {
 
     private int count;
     private int idleCrowdedLeaves;
+    private int patience = PATIENCE;
+
+    /** How often it has been refused. */
+    long met;
 
     HeldLatches(long mine, long keyLatches) {
         this.mine = mine;
@@ -61,6 +68,21 @@ final class HeldLatches {
         long cleared = (seen & HOLDERS) == 0 ? CROWDED : BY_KEY;
         long wanted = (seen & ~cleared) | mine | (exclusive || writtenTo ? EXCLUSIVE : 0);
         return wanted == seen ? TAKEN : join(latch, seen, wanted);
+    }
+
+    /**
+     * After a refusal: returns true if the place's other holders have let go within a moment. Two that wait for each other both run out of patience.
+     */
+    boolean outwaits(long latch) {
+        met++;
+        while (patience > 0) {
+            patience--;
+            if ((Latch.read(latch) & HOLDERS & ~mine) == 0) {
+                return true;
+            }
+            Spin.pause(0);
+        }
+        return false;
     }
 
     /** Takes a place that no search has led to, or fails at once. */
@@ -104,6 +126,7 @@ final class HeldLatches {
     }
 
     void releaseAll() {
+        patience = PATIENCE;
         do {
             while (count > 0) {
                 release(held[--count]);

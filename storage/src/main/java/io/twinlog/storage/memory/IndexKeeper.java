@@ -72,20 +72,30 @@ final class IndexKeeper {
             return ABSENT;
         }
         int oldAt = old.size();
-        int oldLength = oldRow == 0 ? ABSENT : RowLayout.appendValue(oldRow, old);
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
+        long removed = oldRow == 0 ? 0 : RowHash.of(keyHash, RowLayout.appendAndHashValue(oldRow, old));
+        int oldLength = oldRow == 0 ? ABSENT : old.size() - oldAt;
+        long added = 0;
         SecondaryIndex[] indexes = table.secondaries;
         before.derive(indexes, key, old.array(), oldAt, oldLength);
         after.derive(indexes, leftOut, key, value, offset, length);
         if (mayStay
                 && oldRow != 0
                 && length != ABSENT
-                && RowLayout.keepsItsEnd(oldRow, length)
+                && RowLayout.keepsItsEnd(key.length(), oldLength, length)
                 && before.isSame(after, indexes)) {
-            rowEditor.overwrite(oldRow, value, offset, length);
+            added = RowHash.of(
+                    keyHash,
+                    RowLayout.mayHoldEntries(oldRow)
+                            ? rowEditor.overwriteValue(oldRow, key, value, offset, length)
+                            : rowEditor.store(table, hash, oldRow, key, value, offset, length));
         } else {
-            long row = length == ABSENT
-                    ? 0
-                    : RowLayout.create(allocator, table.owner, key, value, offset, length, inlineBytes(indexes, key));
+            long row = 0;
+            if (length != ABSENT) {
+                long plan = RowLayout.plan(allocator, table, key, value, offset, length, inlineBytes(indexes, key));
+                row = RowLayout.allocate(allocator, table, plan);
+                added = RowHash.of(keyHash, RowLayout.write(allocator, row, plan, key, value, offset, length));
+            }
             makeEntries(indexes, key, row);
             boolean swapped = swapEntries(indexes, oldRow);
             freeOwnBlocks(swapped ? outgoing : incoming, indexes);
@@ -99,13 +109,13 @@ final class IndexKeeper {
             }
             rowEditor.replaceRow(table, hash, oldRow, row);
         }
-        rowEditor.tally(table, key, value, offset, length, old, oldLength);
+        allocator.counters.addRows(table.owner, (length == ABSENT ? 0 : 1) - Long.signum(oldRow), added - removed);
         return oldLength;
     }
 
     /** Points the indexes to the entries in a copy of a row's block. For the sole owner. */
     void rowMoved(MemoryTable table, RowKey key, long row, long copy) {
-        ByteSink value = new ByteSink(Block.valueLength(row));
+        ByteSink value = new ByteSink();
         int length = RowLayout.appendValue(row, value);
         before.derive(table.secondaries, key, value.array(), 0, length);
         for (int i = 0; i < table.secondaries.length; i++) {
@@ -138,7 +148,9 @@ final class IndexKeeper {
     private int inlineBytes(SecondaryIndex[] indexes, RowKey key) {
         int bytes = 0;
         for (int i = 0; i < indexes.length; i++) {
-            bytes += isInline(i, key) ? InlineEntry.bytes(after.get(i).length() - key.length()) : 0;
+            if (isInline(i, key)) {
+                bytes = Block.aligned(bytes) + InlineEntry.bytes(after.get(i).length() - key.length());
+            }
         }
         return bytes;
     }
@@ -165,16 +177,13 @@ final class IndexKeeper {
                 RowKey entryKey = after.get(i);
                 int columnBytes = entryKey.length() - key.length();
                 entry = next;
-                next += InlineEntry.bytes(columnBytes);
+                next += Block.aligned(InlineEntry.bytes(columnBytes));
                 InlineEntry.write(entry, row, entryKey.array(), entryKey.offset(), columnBytes);
             } else if (after.has(i)) {
-                entry = RowLayout.create(
-                        allocator,
-                        indexes[i].entries().owner,
-                        after.get(i),
-                        InlineEntry.VALUE,
-                        0,
-                        InlineEntry.VALUE.length);
+                byte[] value = InlineEntry.VALUE;
+                long plan = RowLayout.plan(allocator, indexes[i].entries(), after.get(i), value, 0, value.length, 0);
+                entry = RowLayout.allocate(allocator, indexes[i].entries(), plan);
+                var _ = RowLayout.write(allocator, entry, plan, after.get(i), value, 0, value.length);
             }
             incoming[2 * i + 1] = entry;
         }

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
  * The layout of an index entry that lies inside the block of its row, after the value: a header of four bytes, and the
  * indexed columns. Its key goes on with the row's own key, which is not copied. It never changes, and ends with the block.
  *
- * <p>A leaf points to it as to a row. The header has the kind where a {@link Block} has it, the size class 0, the
+ * <p>A leaf points to it as to a row. The header has the kind where a {@link Block} has it, what reads as the size class of a row, the
  * distance back to the row, and the length of the columns.
  */
 final class InlineEntry {
@@ -19,7 +19,7 @@ final class InlineEntry {
     static final int MOST_IN_ROW = 16;
 
     private static final int HEADER_BYTES = Integer.BYTES;
-    private static final int DISTANCE_SHIFT = 11;
+    private static final int DISTANCE_SHIFT = 10;
     private static final int LENGTH_SHIFT = 23;
     private static final int DISTANCE_MASK = (1 << (LENGTH_SHIFT - DISTANCE_SHIFT)) - 1;
     private static final int MAX_COLUMN_BYTES = (1 << (Integer.SIZE - LENGTH_SHIFT)) - 1;
@@ -32,11 +32,11 @@ final class InlineEntry {
     }
 
     static int bytes(int columnBytes) {
-        return Block.aligned(HEADER_BYTES + columnBytes);
+        return HEADER_BYTES + columnBytes;
     }
 
     static void write(long entry, long row, byte[] columns, int offset, int length) {
-        int distance = (int) (entry - row) / Long.BYTES;
+        int distance = (int) (entry - row) / Block.ALIGNMENT;
         Memory.putInt(entry, Block.INLINE_ENTRY | distance << DISTANCE_SHIFT | length << LENGTH_SHIFT);
         Memory.write(columnsAddress(entry), columns, offset, length);
     }
@@ -46,7 +46,7 @@ final class InlineEntry {
     }
 
     static long row(long entry) {
-        return entry - (long) (Memory.getInt(entry) >>> DISTANCE_SHIFT & DISTANCE_MASK) * Long.BYTES;
+        return entry - (long) (Memory.getInt(entry) >>> DISTANCE_SHIFT & DISTANCE_MASK) * Block.ALIGNMENT;
     }
 
     static int columnsLength(long entry) {
@@ -67,12 +67,11 @@ final class InlineEntry {
         return VALUE.length;
     }
 
-    /** Copies the key, and the value after it, to the start of the array. */
-    static void read(long entry, byte[] target) {
+    /** Returns its length. */
+    static int appendKey(long entry, ByteSink out) {
         int columns = columnsLength(entry);
-        long row = row(entry);
-        Memory.read(columnsAddress(entry), target, 0, columns);
-        Memory.read(Block.keyAddress(row), target, columns, Block.keyLength(row));
-        target[columns + Block.keyLength(row)] = VALUE[0];
+        int at = out.reserve(columns);
+        Memory.read(columnsAddress(entry), out.array(), at, columns);
+        return columns + RowLayout.appendKey(row(entry), out);
     }
 }

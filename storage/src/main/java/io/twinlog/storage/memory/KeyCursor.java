@@ -12,8 +12,8 @@ import io.twinlog.storage.offheap.Touches;
 /**
  * Finds and latches the place of a key, for one access. The fields describe the place that it opened last.
  *
- * <p>An ordered table is one tree. A hashed table keeps the rows of each hash in a cell of a bucket: one row, one leaf,
- * or a tree. The bucket's latch guards the first two. In a tree each leaf has a latch of its own, and the way down is
+ * <p>An ordered table is one tree. A table that is hashed on whole keys has a cell of a bucket for each row. Any other
+ * keeps the rows of each hash in one cell: one row, one leaf, or a tree. The bucket's latch guards all but a tree, in which each leaf has a latch of its own, and the way down is
  * read without any, checking each step against the versions.
  */
 final class KeyCursor {
@@ -45,6 +45,9 @@ final class KeyCursor {
 
     private final HeldLatches latches;
     private final LeafHints hints;
+    /** The place is the key's own row, or 0. */
+    private boolean placeIsRow;
+
     private long seen;
     private long descentsSinceHint;
 
@@ -57,7 +60,7 @@ final class KeyCursor {
     boolean open(MemoryTable table, int hash, byte[] key, int offset, int length, int use) {
         int outcome = tryOpen(table, hash, key, offset, length, use);
         // The first try is outside the loop, so that the compiler makes straight code of it.
-        for (int turns = 0; outcome == STALE; turns++) {
+        for (int turns = 0; outcome == STALE || (outcome == REFUSED && latches.outwaits(latch)); turns++) {
             Spin.pause(turns);
             outcome = tryOpen(table, hash, key, offset, length, use);
         }
@@ -84,13 +87,14 @@ final class KeyCursor {
         place = leaf;
         found = position;
         byKey = false;
+        placeIsRow = false;
         return takeLeaf(key.array(), key.offset(), key.length(), WRITE) == TAKEN ? entry : 0;
     }
 
     /** Latches the whole bucket of a hash, whatever is in it, and returns it. Returns 0 if that is refused. */
     long openBucket(HashIndex index, int hash, boolean exclusive) {
         for (int turns = 0; ; turns++) {
-            int outcome = readBucket(index, hash, index.entryOf(hash)) ? latches.take(latch, seen, exclusive) : STALE;
+            int outcome = readBucket(index, hash, index.segmentOf(hash)) ? latches.take(latch, seen, exclusive) : STALE;
             if (outcome != STALE) {
                 return outcome == TAKEN ? latch : 0;
             }
@@ -100,8 +104,8 @@ final class KeyCursor {
 
     /** The key's row in the open place, or 0. */
     long findRow(byte[] key, int offset, int length) {
-        if (place == 0) {
-            return 0;
+        if (place == 0 || placeIsRow) {
+            return place;
         }
         if (root == 0 && !SizeClass.isLeaf(Block.sizeClass(place))) {
             int order = KeyOrder.compare(key, offset, length, place);
@@ -180,28 +184,41 @@ final class KeyCursor {
     private int tryOpen(MemoryTable table, int hash, byte[] key, int offset, int length, int use) {
         HashIndex index = table.index;
         byKey = false;
-        return index == null
-                ? tryTree(table, key, offset, length, use)
-                : tryBucket(index, hash, key, offset, length, use);
+        placeIsRow = table.hashesWholeKeys;
+        if (index == null) {
+            return tryTree(table, key, offset, length, use);
+        } else if (!readBucket(index, hash, index.segmentOf(hash))) {
+            return STALE;
+        }
+        return placeIsRow ? tryRow(hash, key, offset, length, use) : tryGroup(hash, key, offset, length, use);
     }
 
-    /** @param entry what the directory has just said. Its segment may have been freed since, and be another table's by now. */
-    boolean readBucket(HashIndex index, int hash, long entry) {
-        latch = HashIndex.bucketIn(entry, hash);
+    /** @param segment what the directory has just said. It may have been freed since, and be another table's by now. */
+    boolean readBucket(HashIndex index, int hash, long segment) {
+        latch = HashIndex.bucketIn(segment, hash);
         if (latches.mine == 0) {
             // Nobody else writes, so what is read stays true.
             return true;
         }
         seen = Latch.read(latch);
-        return !Latch.isChanging(seen) && index.entryOf(hash) == entry;
+        return !Latch.isChanging(seen) && index.segmentOf(hash) == segment;
     }
 
-    private int tryBucket(HashIndex index, int hash, byte[] key, int offset, int length, int use) {
-        if (!readBucket(index, hash, index.entryOf(hash))) {
-            return STALE;
+    private int tryRow(int hash, byte[] key, int offset, int length, int use) {
+        int outcome = use == PEEK ? TAKEN : latches.take(latch, seen, (use & WRITE) != 0);
+        long candidate = outcome == TAKEN ? Bucket.find(latch, hash) : 0;
+        while (candidate != 0 && !RowLayout.hasKey(Bucket.block(candidate), key, offset, length)) {
+            candidate = Bucket.findAfter(candidate, hash);
         }
+        root = 0;
+        cell = candidate;
+        place = candidate == 0 ? 0 : Bucket.block(candidate);
+        return outcome;
+    }
+
+    private int tryGroup(int hash, byte[] key, int offset, int length, int use) {
         cell = Bucket.find(latch, hash);
-        place = cell == 0 ? 0 : TaggedAddress.blockAt(cell);
+        place = cell == 0 ? 0 : Bucket.block(cell);
         if (place != 0 && TreeNode.isInner(place)) {
             root = place;
             return descend(latches.mine == 0 ? 0 : latch, key, offset, length, use);

@@ -90,6 +90,19 @@ final class KeyOrder {
         return length;
     }
 
+    static boolean areEqual(byte[] key, int offset, long address, int length) {
+        if (length < Long.BYTES) {
+            return word(key, offset, length) == word(address, length);
+        }
+        Memory.check(key, offset, length);
+        long last = (long) length - Long.BYTES;
+        long differences = Memory.getUnchecked(key, offset + last) ^ Memory.getLong(address + last);
+        for (long at = 0; Memory.isBelow(at, last); at += Long.BYTES) {
+            differences |= Memory.getUnchecked(key, offset + at) ^ Memory.getLong(address + at);
+        }
+        return differences == 0;
+    }
+
     private static int compareBytes(byte[] key, int offset, long address, int length) {
         if (length < Long.BYTES) {
             return Long.compareUnsigned(word(key, offset, length), word(address, length));
@@ -108,6 +121,10 @@ final class KeyOrder {
     /** The next eight bytes as a big-endian number. */
     static long word(byte[] bytes, int offset) {
         return (long) WORDS.get(bytes, offset);
+    }
+
+    static void setWord(byte[] bytes, int offset, long word) {
+        WORDS.set(bytes, offset, word);
     }
 
     /** The next eight bytes as a big-endian number, with zeros for those beyond {@code available}. */

@@ -1,5 +1,6 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.storage.offheap.Memory;
 import java.util.SplittableRandom;
 
 /**
@@ -8,6 +9,9 @@ import java.util.SplittableRandom;
  * hash and need not be, because keys with equal hashes share a tree and so cost a logarithm at worst.
  */
 public final class KeyedHash {
+    /** Hashed tables are in the order of these top bits. A scan may go on at a node of another release, so that must never change. */
+    static final int TAG_BITS = 29;
+
     private static final int STEP_BYTES = 2 * Long.BYTES;
 
     private final long start;
@@ -25,38 +29,81 @@ public final class KeyedHash {
 
     /** The part of the hash that a table uses. From any thread. */
     public int tag(byte[] bytes, int offset, int length) {
-        return TaggedAddress.tag(hash(bytes, offset, length));
+        return (int) (hash(bytes, offset, length) >>> -TAG_BITS);
     }
 
     long hash(byte[] bytes, int offset, int length) {
-        long state = start;
-        int end = offset + length;
-        // Most keys need one step at most, which costs far less than entering a loop.
-        if (length > 2 * STEP_BYTES) {
-            state = stepsBeforeLast(bytes, offset, end);
-        } else if (length > STEP_BYTES) {
-            state = step(state, bytes, offset);
+        if (length < Long.BYTES) {
+            return hashOfWord(KeyOrder.word(bytes, offset, length), length);
         }
+        Memory.check(bytes, offset, length);
+        long state = start;
         // The last two words may overlap earlier ones, or each other.
-        if (length >= Long.BYTES) {
-            long first = KeyOrder.word(bytes, Math.max(offset, end - STEP_BYTES));
-            state = fold(first ^ wordSecret, KeyOrder.word(bytes, end - Long.BYTES) ^ state);
-        } else {
-            state = fold(KeyOrder.word(bytes, offset, length) ^ wordSecret, state);
+        long last = (long) offset + Math.max(0, length - STEP_BYTES);
+        for (long at = offset; Memory.isBelow(at, last); at += STEP_BYTES) {
+            state = step(state, Memory.getUnchecked(bytes, at), Memory.getUnchecked(bytes, at + Long.BYTES));
         }
-        return fold(state, length ^ lengthSecret) * finalSecret;
+        long end = Memory.getUnchecked(bytes, offset + length - Long.BYTES);
+        return finish(step(state, Memory.getUnchecked(bytes, last), end), length);
     }
 
-    private long stepsBeforeLast(byte[] bytes, int offset, int end) {
+    /** The same, of bytes that it copies to an address as it reads them. */
+    long hashWhileWriting(byte[] bytes, int offset, int length, long address) {
+        if (length < Long.BYTES) {
+            Memory.write(address, bytes, offset, length);
+            return hash(bytes, offset, length);
+        }
+        Memory.check(bytes, offset, length);
         long state = start;
-        for (int at = offset; at + STEP_BYTES < end; at += STEP_BYTES) {
-            state = step(state, bytes, at);
+        long distance = address - offset;
+        long last = (long) offset + Math.max(0, length - STEP_BYTES);
+        for (long at = offset; Memory.isBelow(at, last); at += STEP_BYTES) {
+            state = step(state, write(bytes, at, distance), write(bytes, at + Long.BYTES, distance));
         }
-        return state;
+        long first = write(bytes, last, distance);
+        return finish(step(state, first, write(bytes, offset + length - Long.BYTES, distance)), length);
     }
 
-    private long step(long state, byte[] bytes, int at) {
-        return fold(KeyOrder.word(bytes, at) ^ wordSecret, KeyOrder.word(bytes, at + Long.BYTES) ^ state);
+    /** The same, of bytes that it copies from an address. */
+    long hashWhileReading(long address, byte[] bytes, int offset, int length) {
+        if (length < Long.BYTES) {
+            Memory.read(address, bytes, offset, length);
+            return hashOfWord(KeyOrder.word(address, length), length);
+        }
+        Memory.check(bytes, offset, length);
+        long state = start;
+        long distance = address - offset;
+        long last = (long) offset + Math.max(0, length - STEP_BYTES);
+        for (long at = offset; Memory.isBelow(at, last); at += STEP_BYTES) {
+            state = step(state, read(bytes, at, distance), read(bytes, at + Long.BYTES, distance));
+        }
+        long first = read(bytes, last, distance);
+        return finish(step(state, first, read(bytes, offset + length - Long.BYTES, distance)), length);
+    }
+
+    private static long write(byte[] bytes, long at, long distance) {
+        long word = Memory.getUnchecked(bytes, at);
+        Memory.putLong(distance + at, word);
+        return word;
+    }
+
+    private static long read(byte[] bytes, long at, long distance) {
+        long word = Memory.getLong(distance + at);
+        Memory.putUnchecked(bytes, at, word);
+        return word;
+    }
+
+    private long hashOfWord(long bigEndian, int length) {
+        return finish(fold(bigEndian ^ wordSecret, start), length);
+    }
+
+    /** Takes two words as they lie in memory. */
+    private long step(long state, long first, long second) {
+        return fold(Memory.bigEndian(first) ^ wordSecret, Memory.bigEndian(second) ^ state);
+    }
+
+    private long finish(long state, int length) {
+        return fold(state, length ^ lengthSecret) * finalSecret;
     }
 
     private static long fold(long a, long b) {

@@ -7,7 +7,7 @@ import java.lang.invoke.VarHandle;
  * The word in a hash bucket or tree node by which threads share it. It has two parts.
  *
  * <p>The holders are the accesses whose unfinished batches depend on the place, one bit each. They stay until the batch
- * has its place in the log, and nobody waits for them: see {@link HeldLatches}.
+ * has its place in the log, and nobody waits long for them: see {@link HeldLatches}.
  *
  * <p>{@link #CHANGING} is set while bytes are being moved, always within one operation, and the version rises
  * afterwards. A search reads the word, then the bytes, and believes them only if the word {@link #isUnchanged}. While
@@ -27,7 +27,11 @@ final class Latch {
     /** The last cell of this bucket leads to an overflow line. */
     static final long LINKED = EXCLUSIVE << 4;
 
-    private static final long ONE_VERSION = EXCLUSIVE << 5;
+    // The entries in this line of a bucket.
+    static final long ONE_ENTRY = EXCLUSIVE << 5;
+    static final long ENTRIES = 15 * ONE_ENTRY;
+
+    private static final long ONE_VERSION = ENTRIES + ONE_ENTRY;
     private static final long VERSION = -ONE_VERSION;
 
     private Latch() {}
@@ -71,7 +75,7 @@ final class Latch {
         Memory.putRelease(latch, Memory.getLong(latch) & ~CHANGING);
     }
 
-    /** Clears the holders and flags, and leaves the place changing: for one that is freed, or not yet ready. */
+    /** Clears the holders, flags and entries, and leaves the place changing: for one that is freed, or not yet ready. */
     static void shut(long latch) {
         Memory.putLong(latch, (Memory.getLong(latch) & VERSION) | CHANGING);
         VarHandle.storeStoreFence();

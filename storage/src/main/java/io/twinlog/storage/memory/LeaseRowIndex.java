@@ -1,12 +1,13 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.storage.offheap.AddressSpace;
 import io.twinlog.storage.offheap.ChunkSupply;
 import io.twinlog.storage.offheap.Memory;
 import io.twinlog.storage.offheap.Touches;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,10 @@ final class LeaseRowIndex {
 
     /** The stale addresses that one visit passes over. */
     private static final int MOST_PASSED = 2048;
-    /** The blocks that one step of a walk passes over. */
-    private static final int MOST_WALKED = 32 << 10;
-
     /** The rows that one step enrols for other leases than the one visited. More would fill their lists faster than they empty. */
     private static final int MOST_OF_OTHERS = 512;
 
+    private static final int UNLISTED_SLOT_BITS = 7;
     private static final int MOST_WAITING = 64;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
@@ -55,6 +54,9 @@ final class LeaseRowIndex {
 
     /** Each thread has one, on the heap. At this load the most leases take 2 MiB, and at the usual one twice that. */
     private final Long2LongHashMap blocks = new Long2LongHashMap(8, 0.8f, NONE);
+
+    /** Some of the leases that are unlisted in that map. Most rows are of such a lease, and need no more than a look here. */
+    private final long[] unlisted = new long[1 << UNLISTED_SLOT_BITS];
 
     // Rows that were enrolled and are in no row list yet, and what their leases have under their names.
     private final long[] waitingLeases = new long[MOST_WAITING];
@@ -87,7 +89,7 @@ final class LeaseRowIndex {
     /** Runs after a row was written at this address. */
     void enrol(long row, long leaseBefore) {
         long lease = leaseOf(row);
-        if (lease != 0 && lease != leaseBefore) {
+        if (lease != 0 && lease != unlisted[slotOf(lease)] && lease != leaseBefore) {
             if (waitingCount == waitingLeases.length) {
                 addWaitingOf(this);
             }
@@ -114,42 +116,51 @@ final class LeaseRowIndex {
         for (int i = 0; i < count; i++) {
             if (found[i] != UNLISTED) {
                 add(source.waitingLeases[i], source.waitingAddresses[i]);
+            } else {
+                unlisted[slotOf(source.waitingLeases[i])] = source.waitingLeases[i];
             }
         }
     }
 
     /** Lists the rows that are written under an unlisted lease from now on. Returns false if it was not unlisted. */
     boolean relist(long lease) {
-        boolean unlisted = blocks.get(name(lease, 0)) == UNLISTED;
-        if (unlisted) {
-            blocks.remove(name(lease, 0));
+        boolean wasUnlisted = blocks.get(name(lease, 0)) == UNLISTED;
+        if (wasUnlisted) {
+            forget(lease, allocator);
         }
-        return unlisted;
+        return wasUnlisted;
     }
 
     /**
      * Enrols the rows of some leases among the next blocks of a walk, and visits those of one. They are then found again, should
-     * their deletion fail. Returns false at the walk's end.
+     * their deletion fail.
      */
-    boolean walk(HeapWalk walk, LongHashSet leases, long visited, LeasedRowVisitor visitor) {
+    void walk(HeapWalk walk, LongPredicate isWanted, long visited, LeasedRowVisitor visitor) {
+        walk.beginStep();
         // Enrolling may allocate, which leaves the walk valid, as any other write does.
-        for (int left = MOST_WALKED, ofOthers = 0; left > 0 && ofOthers < MOST_OF_OTHERS; left--) {
-            long block = walk.next();
-            if (block == 0) {
-                return false;
+        for (int ofOthers = 0; ofOthers < MOST_OF_OTHERS; ) {
+            long row = walk.next();
+            if (row == 0) {
+                return;
             }
-            boolean wanted = Block.kind(block) == Block.ROW && leases.contains(leaseOf(block));
-            MemoryTable table = wanted ? set.live(Block.owner(block)) : null;
+            long lease = leaseOf(row);
+            MemoryTable table = isWanted.test(lease) ? set.live(Block.owner(row)) : null;
             if (table != null) {
-                enrol(block, 0);
-                if (leaseOf(block) != visited) {
+                enrol(row, 0);
+                if (lease != visited) {
                     ofOthers++;
-                } else if (!visitor.visit(table, keyOf(block), Block.valueLength(block))) {
-                    break;
+                } else if (!visitRow(table, row, visitor)) {
+                    return;
                 }
             }
         }
-        return true;
+    }
+
+    private boolean visitRow(MemoryTable table, long row, LeasedRowVisitor visitor) {
+        ByteSink key = allocator.scratch;
+        key.truncate(0);
+        RowLayout.appendKey(row, key);
+        return visitor.visit(table, key.toByteArray(), RowLayout.storedBytes(row));
     }
 
     /** Returns false if it stopped before the end. */
@@ -166,6 +177,7 @@ final class LeaseRowIndex {
 
     /** @param freer the allocator of the calling thread */
     void forget(long lease, Allocator freer) {
+        unlisted[slotOf(lease)] = 0;
         for (int part = lastPart(lease); part >= 0; part--) {
             long rowList = blocks.remove(name(lease, part));
             if (rowList > 0) {
@@ -271,7 +283,7 @@ final class LeaseRowIndex {
                 Memory.putLong(cell(rowList, i), Memory.getLong(cell(rowList, last)));
                 Block.setLengths(rowList, 0, last);
             }
-            if (table == null ? ++passed == MOST_PASSED : !visitor.visit(table, keyOf(row), Block.valueLength(row))) {
+            if (table == null ? ++passed == MOST_PASSED : !visitRow(table, row, visitor)) {
                 return false;
             }
         }
@@ -316,6 +328,10 @@ final class LeaseRowIndex {
         return 1 + (int) Math.unsignedMultiplyHigh(place * SPREAD, PARTS);
     }
 
+    private static int slotOf(long lease) {
+        return (int) ((lease * SPREAD) >>> -UNLISTED_SLOT_BITS);
+    }
+
     private static long tagged(long row) {
         return TaggedAddress.of(ChunkSupply.SHARED.lifeOf(AddressSpace.chunkOf(row)), row);
     }
@@ -330,11 +346,5 @@ final class LeaseRowIndex {
 
     private static long cell(long rowList, int index) {
         return rowList + ADDRESSES + (long) index * Long.BYTES;
-    }
-
-    private static byte[] keyOf(long row) {
-        byte[] key = new byte[Block.keyLength(row)];
-        Memory.read(Block.keyAddress(row), key, 0, key.length);
-        return key;
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.protocol.ByteSink;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,14 @@ final class LeaseWalk {
         }
         if (walk == null || members.isEmpty()) {
             walk = new HeapWalk(heap);
+            for (long each : waiting) {
+                walk.want(new ByteSink(0).writeVarLong(each).array()[0]);
+            }
             members.addAll(waiting);
             waiting.clear();
         }
-        if (!index.walk(walk, members, lease, visitor)) {
+        index.walk(walk, members::contains, lease, visitor);
+        if (walk.isOver()) {
             members.clear();
         }
         return true;

@@ -56,7 +56,7 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
 
     /** Makes a table that is hashed on the whole key. */
     public MemoryTable createHashed() {
-        return createHashed((key, offset, length) -> length);
+        return tables.add(owner -> new MemoryTable(this, tables, owner, GroupLength.WHOLE_KEY));
     }
 
     /**
@@ -186,7 +186,7 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
         for (int owner = 0; owner < tables.numberLimit(); owner++) {
             MemoryTable table = tables.live(owner);
             HashIndex index = table == null ? null : table.index;
-            while (index != null && index.splitOverdue(tables.ownersAllocator, access.latches)) {
+            while (index != null && index.growOverdue(tables.ownersAllocator, access.latches)) {
                 if (++splits == SPLITS_PER_STEP) {
                     return true;
                 }

@@ -10,18 +10,24 @@ import org.jspecify.annotations.Nullable;
  * methods here that read and write rows are shorthands for the access of the store's sole owner.
  *
  * <p>An ordered table is one sorted set of rows. A hashed table has one for each hash of a first key column, and most
- * are a single row. Groups whose hashes are equal share a set, so the table's order is by hash and then by key.
+ * are a single row. Its order is by hash and then by key.
  */
 public final class MemoryTable {
     public static final int ABSENT = -1;
     /** Keys fall into parts by so many bits of their hashes: see {@link TableAccess.Mode#APPLYING}. */
     public static final int PART_BITS = 4;
 
+    /** A line that was loaded in vain costs far less than one that is missed. */
+    private static final int SLACK_BYTES = 8;
+
     final TableSet set;
     /** The number that the table's blocks carry. */
     final int owner;
     /** Null in an ordered table. */
     final @Nullable HashIndex index;
+    /** Then it has no groups, and no row of it lies in a tree. */
+    final boolean hashesWholeKeys;
+
     /** The root of an ordered table's tree. Only compaction moves it. */
     long root;
     /** The table was dropped or its store closed, so its memory is no longer its own. */
@@ -33,6 +39,12 @@ public final class MemoryTable {
 
     /** Only the sole owner replaces it. */
     SecondaryIndex[] secondaries = {};
+
+    /** Only the sole owner sets it. */
+    boolean packsValues;
+
+    /** A little more than a row's block usually takes. It only says how much to load ahead, so any thread may write it. */
+    int usualRowBytes = 2 * SizeClass.LINE_BYTES;
 
     private final AtomicInteger longestValue = new AtomicInteger();
     private final TableAccess sole;
@@ -46,12 +58,21 @@ public final class MemoryTable {
         this.sole = store.access();
         this.hasher = store.hasher();
         this.groupLength = groupLength;
-        this.index = groupLength == null ? null : new HashIndex(set.ownersAllocator, owner);
+        this.hashesWholeKeys = GroupLength.WHOLE_KEY.equals(groupLength);
+        this.index = groupLength == null ? null : new HashIndex(set, owner, hashesWholeKeys ? hasher : null);
         if (groupLength == null) {
             long leaf = NodeEdits.create(set.ownersAllocator, owner, SizeClass.LEAF, 0);
             root = TreeBalancer.plant(leaf, set.ownersAllocator);
             Latch.endChange(TreeNode.latch(leaf));
         }
+    }
+
+    /**
+     * Has the rows that are put from now on take less room, if their values are a varint and then {@code Values}. That saves one byte
+     * for a column and up to eight for an int64, and slows each use of a row. For the sole owner.
+     */
+    public void packValues() {
+        packsValues = true;
     }
 
     public boolean isHashed() {
@@ -77,6 +98,15 @@ public final class MemoryTable {
         return retired ? 0 : set.total(owner, TableCounters.BYTES);
     }
 
+    void measureRows() {
+        long mean = usedBytes() / Math.max(1, rowCount()) + SLACK_BYTES;
+        int usual = Math.clamp(mean, SizeClass.MIN_BYTES, SizeClass.MAX_BYTES) & -Long.BYTES;
+        // Every thread reads this object all the time, so it is written only for news.
+        if (usual != usualRowBytes) {
+            usualRowBytes = usual;
+        }
+    }
+
     /** The wrapping sum of the {@link RowHash} of every row. It is exact while nobody writes. */
     public long checksum() {
         return retired ? 0 : set.total(owner, TableCounters.CHECKSUM);
@@ -89,12 +119,22 @@ public final class MemoryTable {
 
     /** What a {@link RowKey} may carry for this table. From any thread. */
     public int hash(byte[] key, int offset, int length) {
-        return groupLength == null ? 0 : hasher.tag(key, offset, groupLength.of(key, offset, length));
+        return groupLength == null
+                ? 0
+                : hasher.tag(key, offset, hashesWholeKeys ? length : groupLength.of(key, offset, length));
+    }
+
+    /** Says that a copy will bring about so many rows, for which the index then grows ahead of them. From any thread. */
+    public void expect(long rows) {
+        // How many groups they form is not known.
+        if (hashesWholeKeys) {
+            hashIndex().sizing.expect(rows);
+        }
     }
 
     /** The part of a key with this {@link #hash}. From any thread. */
     public int partOf(int hash, byte[] key, int offset, int length) {
-        return (index == null ? hasher.tag(key, offset, length) : hash) >>> (TaggedAddress.TAG_BITS - PART_BITS);
+        return (index == null ? hasher.tag(key, offset, length) : hash) >>> (KeyedHash.TAG_BITS - PART_BITS);
     }
 
     /** Notes a value that is or will be put, and returns the length of the longest so far. From any thread. */

@@ -35,14 +35,12 @@ final class RowEditor {
 
     int put(MemoryTable table, int hash, RowKey key, byte[] value, int offset, int length, ByteSink old) {
         long oldRow = cursor.findRow(key.array(), key.offset(), key.length());
-        int oldLength = oldRow == 0 ? ABSENT : RowLayout.appendValue(oldRow, old);
-        if (oldRow != 0 && RowLayout.keepsItsSize(oldRow, length)) {
-            overwrite(oldRow, value, offset, length);
-        } else {
-            replaceRow(table, hash, oldRow, RowLayout.create(allocator, table.owner, key, value, offset, length));
-        }
-        tally(table, key, value, offset, length, old, oldLength);
-        return oldLength;
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
+        int oldAt = old.size();
+        long removed = oldRow == 0 ? 0 : RowHash.of(keyHash, RowLayout.appendAndHashValue(oldRow, old));
+        long added = RowHash.of(keyHash, store(table, hash, oldRow, key, value, offset, length));
+        allocator.counters.addRows(table.owner, oldRow == 0 ? 1 : 0, added - removed);
+        return oldRow == 0 ? ABSENT : old.size() - oldAt;
     }
 
     int remove(MemoryTable table, int hash, RowKey key, ByteSink old) {
@@ -51,16 +49,44 @@ final class RowEditor {
             cursor.close();
             return ABSENT;
         }
-        int oldLength = RowLayout.appendValue(row, old);
-        replaceRow(table, hash, row, 0);
-        tally(table, key, key.array(), 0, ABSENT, old, oldLength);
-        return oldLength;
+        int oldAt = old.size();
+        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
+        allocator.counters.addRows(table.owner, -1, -RowHash.of(keyHash, RowLayout.appendAndHashValue(row, old)));
+        takeOut(table, hash, row);
+        RowLayout.free(allocator, row);
+        return old.size() - oldAt;
     }
 
-    void overwrite(long row, byte[] value, int offset, int length) {
-        long oldLease = allocator.leaseRows.leaseOf(row);
+    /** Stores a row that has no index entries in the place of the one that the cursor found, or 0. Returns its value's hash. */
+    long store(MemoryTable table, int hash, long oldRow, RowKey key, byte[] value, int offset, int length) {
+        long plan = RowLayout.plan(allocator, table, key, value, offset, length, 0);
+        boolean inPlace = oldRow != 0 && RowLayout.fits(plan, length, oldRow);
+        long row = inPlace ? oldRow : RowLayout.allocate(allocator, table, plan);
+        long oldLease = inPlace ? beginOverwrite(row) : 0;
+        long valueHash = RowLayout.write(allocator, row, plan, key, value, offset, length);
+        if (inPlace) {
+            endOverwrite(row, oldLease);
+        } else {
+            replaceRow(table, hash, oldRow, row);
+        }
+        return valueHash;
+    }
+
+    /** Replaces only the value of a row that keeps its end. Returns the new value's hash. */
+    long overwriteValue(long row, RowKey key, byte[] value, int offset, int length) {
+        long oldLease = beginOverwrite(row);
+        long valueHash = RowLayout.rewrite(allocator, row, key, value, offset, length);
+        endOverwrite(row, oldLease);
+        return valueHash;
+    }
+
+    /** Returns the row's lease. */
+    private long beginOverwrite(long row) {
         Latch.beginChange(cursor.latch);
-        RowLayout.overwrite(row, value, offset, length);
+        return allocator.leaseRows.leaseOf(row);
+    }
+
+    private void endOverwrite(long row, long oldLease) {
         Latch.endChange(cursor.latch);
         allocator.leaseRows.enrol(row, oldLease);
     }
@@ -86,18 +112,9 @@ final class RowEditor {
             takeOut(table, hash, found);
         } else {
             Latch.beginChange(cursor.latch);
-            TaggedAddress.repoint(cellOf(found), block);
+            repoint(found, block);
             Latch.endChange(cursor.latch);
         }
-    }
-
-    /** Counts a write in the table's rows and checksum. The old value has just been appended to the sink. */
-    void tally(MemoryTable table, RowKey key, byte[] value, int offset, int length, ByteSink old, int oldLength) {
-        long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
-        long added = length == ABSENT ? 0 : RowHash.of(keyHash, value, offset, length);
-        long removed = oldLength == ABSENT ? 0 : RowHash.of(keyHash, old.array(), old.size() - oldLength, oldLength);
-        allocator.counters.addRows(
-                table.owner, (length == ABSENT ? 0 : 1) - (oldLength == ABSENT ? 0 : 1), added - removed);
     }
 
     private void takeOut(MemoryTable table, int hash, long row) {
@@ -112,9 +129,13 @@ final class RowEditor {
         }
     }
 
-    /** The cell that points to the row which the cursor found. */
-    long cellOf(long row) {
-        return cursor.place == row ? cursor.cell : TreeNode.entryCell(cursor.place, cursor.found);
+    /** Points whatever led the cursor to a row to another block. */
+    void repoint(long row, long block) {
+        if (cursor.place == row) {
+            Bucket.repoint(cursor.cell, block);
+        } else {
+            TaggedAddress.repoint(TreeNode.entryCell(cursor.place, cursor.found), block);
+        }
     }
 
     /** Tries again to get rid of the leaves that this access emptied. It must hold no latches, and will hold none. */
@@ -131,7 +152,8 @@ final class RowEditor {
         long place = cursor.place;
         Latch.beginChange(latch);
         if (place == 0) {
-            int size = Bucket.add(latch, TaggedAddress.of(hash, row), allocator, table.owner);
+            int size = Bucket.add(latch, hash, row, allocator, table.owner);
+            allocator.counters.addIndexEntries(table.owner, 1);
             Latch.endChange(latch);
             if (table.hashIndex().grew(hash, size, allocator, latches)) {
                 set.hasOverdueSplits = true;
@@ -139,7 +161,7 @@ final class RowEditor {
             return;
         }
         if (cursor.root == 0) {
-            TaggedAddress.repoint(cursor.cell, addToGroup(table, hash, place, ~cursor.found, row));
+            Bucket.repoint(cursor.cell, addToGroup(table, hash, place, ~cursor.found, row));
         } else if (TreeNode.count(place) < TreeNode.CAPACITY) {
             NodeEdits.insertRow(place, ~cursor.found, row);
         } else {
@@ -191,8 +213,9 @@ final class RowEditor {
     private void replaceGroup(MemoryTable table, int hash, long bucket, long cell, long group) {
         if (group == 0) {
             Bucket.remove(bucket, cell, allocator);
+            allocator.counters.addIndexEntries(table.owner, -1);
         } else {
-            TaggedAddress.repoint(cell, group);
+            Bucket.repoint(cell, group);
         }
         Latch.endChange(bucket);
         if (Bucket.isEmpty(bucket)) {

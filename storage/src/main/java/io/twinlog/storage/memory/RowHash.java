@@ -6,7 +6,10 @@ package io.twinlog.storage.memory;
  */
 public final class RowHash {
     private static final KeyedHash KEYS = new KeyedHash(1);
-    private static final KeyedHash BODIES = new KeyedHash(2);
+
+    /** The tables take this hash of a value while they copy it. */
+    static final KeyedHash BODIES = new KeyedHash(2);
+
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
     private RowHash() {}
@@ -17,7 +20,11 @@ public final class RowHash {
 
     /** The key and the body are mixed, so that two rows which swap their bodies change the sum. */
     public static long of(long keyHash, byte[] body, int offset, int length) {
-        long mixed = keyHash ^ BODIES.hash(body, offset, length);
+        return of(keyHash, BODIES.hash(body, offset, length));
+    }
+
+    static long of(long keyHash, long bodyHash) {
+        long mixed = keyHash ^ bodyHash;
         mixed = (mixed ^ (mixed >>> 32)) * ODD;
         return mixed ^ (mixed >>> 29);
     }

@@ -5,7 +5,7 @@ import io.twinlog.storage.offheap.AddressSpace;
 import io.twinlog.storage.offheap.Memory;
 
 /**
- * The layout of a row: header, key, value. A large value lies instead in a chain of pieces, so that no
+ * The layout of a row that is no {@link SmallRow}, and the way to either. It has a header, a key and a value. A large value lies instead in a chain of pieces, so that no
  * block is too large to move quickly or to fit the end of a chunk. Each piece knows the cell that points
  * to it.
  */
@@ -18,35 +18,84 @@ final class RowLayout {
 
     private RowLayout() {}
 
-    static long create(Allocator allocator, int owner, RowKey key, byte[] value, int valueOffset, int valueLength) {
-        return create(allocator, owner, key, value, valueOffset, valueLength, 0);
+    /**
+     * Says how a row will be stored: as a {@link SmallRow} if it can be, and otherwise by the low half of its header.
+     *
+     * @param spareBytes the room to leave from its {@link #end} on
+     */
+    static long plan(
+            Allocator allocator, MemoryTable table, RowKey key, byte[] value, int offset, int length, int spareBytes) {
+        long small = SmallRow.plan(allocator.packer, table, key, value, offset, length, spareBytes);
+        return small != SmallRow.TOO_LARGE
+                ? small
+                : Block.lowHalf(
+                        Block.ROW,
+                        SizeClass.of(ownBytes(key.length(), length) + spareBytes),
+                        Block.LONG_FORM,
+                        table.owner);
     }
 
-    /** @param spareBytes the room to leave from its {@link #end} on */
-    static long create(
-            Allocator allocator,
-            int owner,
-            RowKey key,
-            byte[] value,
-            int valueOffset,
-            int valueLength,
-            int spareBytes) {
-        int keyLength = key.length();
-        boolean inline = isInline(keyLength, valueLength);
-        long row = allocator.allocate(Block.ROW, owner, SizeClass.of(ownBytes(keyLength, valueLength) + spareBytes));
-        Block.setLengths(row, keyLength, valueLength);
-        Memory.write(Block.keyAddress(row), key.array(), key.offset(), keyLength);
-        if (inline) {
-            Memory.write(Block.keyAddress(row) + keyLength, value, valueOffset, valueLength);
-        } else {
-            writePieces(allocator, owner, valueAddress(row), value, valueOffset, valueLength);
+    static long allocate(Allocator allocator, MemoryTable table, long plan) {
+        return allocator.allocate(Block.ROW, table.owner, Block.sizeClassIn((int) plan));
+    }
+
+    /**
+     * Whether the planned row can be written over the one that has its key. The value must start where it did, since other threads read a
+     * row's lease without a latch.
+     */
+    static boolean fits(long plan, int valueLength, long row) {
+        int header = Block.lowHalf(row);
+        return Block.sizeClassIn((int) plan) == Block.sizeClassIn(header)
+                && Block.formIn((int) plan) == Block.formIn(header)
+                && (isSmall(header) || (isInline(row) && isInline(Block.keyLength(row), valueLength)));
+    }
+
+    /** Fills a block of the planned size. Returns the value's {@link RowHash#BODIES hash}. */
+    static long write(Allocator allocator, long row, long plan, RowKey key, byte[] value, int offset, int length) {
+        if (isSmall((int) plan)) {
+            return SmallRow.write(allocator.packer, row, plan, key, value, offset, length);
         }
-        return row;
+        Block.setHeader(row, (int) plan, key.length(), length);
+        Memory.write(row + Block.HEADER_BYTES, key.array(), key.offset(), key.length());
+        return writeValue(allocator, row, value, offset, length);
     }
 
-    /** Where the row's {@link InlineEntry entries} start. */
+    /** False only of a row that surely has no index entries. */
+    static boolean mayHoldEntries(long row) {
+        return !isSmall(row) || SmallRow.isPlain(Block.lowHalf(row));
+    }
+
+    /** Gives such a row a value with which it {@link #keepsItsEnd keeps its end}. Others may be reading its key meanwhile. */
+    static long rewrite(Allocator allocator, long row, RowKey key, byte[] value, int offset, int length) {
+        if (isSmall(row)) {
+            long plan = SmallRow.planOf(Block.lowHalf(row), length);
+            return SmallRow.write(allocator.packer, row, plan, key, value, offset, length);
+        }
+        Block.setLengths(row, key.length(), length);
+        return writeValue(allocator, row, value, offset, length);
+    }
+
+    private static long writeValue(Allocator allocator, long row, byte[] value, int offset, int length) {
+        if (isInline(row)) {
+            return RowHash.BODIES.hashWhileWriting(value, offset, length, valueAddress(row));
+        }
+        writePieces(allocator, Block.owner(row), valueAddress(row), value, offset, length);
+        return RowHash.BODIES.hash(value, offset, length);
+    }
+
+    private static boolean isSmall(long row) {
+        return isSmall(Block.lowHalf(row));
+    }
+
+    private static boolean isSmall(int header) {
+        return Block.formIn(header) != Block.LONG_FORM;
+    }
+
+    /** Where the {@link InlineEntry entries} of a row that has room for them start. */
     static long end(long row) {
-        return row + ownBytes(Block.keyLength(row), Block.valueLength(row));
+        return isSmall(row)
+                ? SmallRow.end(row, Block.lowHalf(row))
+                : row + ownBytes(Block.keyLength(row), Block.valueLength(row));
     }
 
     private static int ownBytes(int keyLength, int valueLength) {
@@ -54,6 +103,7 @@ final class RowLayout {
                 Block.HEADER_BYTES + keyLength + (isInline(keyLength, valueLength) ? valueLength : Long.BYTES));
     }
 
+    /** No less than the row takes. */
     static long blockBytes(int keyLength, int valueLength) {
         long bytes = SizeClass.bytes(SizeClass.of(ownBytes(keyLength, valueLength)));
         for (int left = isInline(keyLength, valueLength) ? 0 : valueLength; left > 0; left -= PIECE_CAPACITY) {
@@ -71,50 +121,97 @@ final class RowLayout {
         allocator.free(row);
     }
 
-    /** Whether the row would get a block of the same size with a value of this length. */
-    static boolean keepsItsSize(long row, int valueLength) {
-        int keyLength = Block.keyLength(row);
-        return isInline(row)
-                && isInline(keyLength, valueLength)
-                && SizeClass.of(Block.HEADER_BYTES + keyLength + valueLength) == Block.sizeClass(row);
-    }
-
-    /** Whether a value of this length would leave the row's {@link #end} where it is. */
-    static boolean keepsItsEnd(long row, int valueLength) {
-        int keyLength = Block.keyLength(row);
-        return isInline(row) && isInline(keyLength, valueLength) && row + ownBytes(keyLength, valueLength) == end(row);
-    }
-
-    /** Replaces the value of a row that keeps its size or its end. */
-    static void overwrite(long row, byte[] value, int valueOffset, int valueLength) {
-        Block.setLengths(row, Block.keyLength(row), valueLength);
-        Memory.write(valueAddress(row), value, valueOffset, valueLength);
+    /** Whether a row's {@link #end} stays where it is, or would be, when its value gets another length. */
+    static boolean keepsItsEnd(int keyLength, int oldLength, int newLength) {
+        return isInline(keyLength, oldLength)
+                && isInline(keyLength, newLength)
+                && ownBytes(keyLength, oldLength) == ownBytes(keyLength, newLength);
     }
 
     /** The first bytes of the value, as a big-endian number. It is safe while the row changes, though then it may be wrong. */
     static long firstWordOfValue(long row) {
+        int header = Block.lowHalf(row);
+        if (isSmall(header)) {
+            return Memory.getBigEndian(SmallRow.valueAddress(row, header));
+        }
         long address = valueAddress(row);
         return Memory.getBigEndian(
                 isInline(row) ? address : (Memory.getLong(address) & (AddressSpace.BYTES - 1)) + PIECE_DATA);
     }
 
-    /** Appends the row's value and returns its length. */
-    static int appendValue(long row, ByteSink out) {
-        int length = Block.valueLength(row);
-        int at = out.reserve(length);
-        readValue(row, out.array(), at);
-        return length;
+    static boolean hasKey(long row, byte[] key, int offset, int length) {
+        int header = Block.lowHalf(row);
+        return isSmall(header)
+                ? SmallRow.hasKey(row, header, key, offset, length)
+                : Block.keyLength(row) == length && KeyOrder.areEqual(key, offset, row + Block.HEADER_BYTES, length);
     }
 
-    /** The same for a row that may be changing or freed. A value in pieces counts as absent, as its chain is unsafe. */
+    /** Appends the key of a row or separator, and returns its length. */
+    static int appendKey(long block, ByteSink out) {
+        int at = out.size();
+        if (isSmall(block)) {
+            SmallRow.appendKey(block, Block.lowHalf(block), out);
+        } else {
+            out.reserve(Block.keyLength(block));
+            Memory.read(Block.keyAddress(block), out.array(), at, Block.keyLength(block));
+        }
+        return out.size() - at;
+    }
+
+    /** About what its key and value take. */
+    static int storedBytes(long row) {
+        return isSmall(row) ? Block.bytes(row) : Block.keyLength(row) + Block.valueLength(row);
+    }
+
+    static int valueLength(long row, ByteSink scratch) {
+        int header = Block.lowHalf(row);
+        return isSmall(header) ? SmallRow.valueLength(row, header, scratch) : Block.valueLength(row);
+    }
+
+    /** Appends the row's value and returns its length. */
+    static int appendValue(long row, ByteSink out) {
+        int header = Block.lowHalf(row);
+        int at = out.size();
+        if (isSmall(header)) {
+            SmallRow.appendValue(row, header, out);
+        } else {
+            out.reserve(Block.valueLength(row));
+            readValue(row, out.array(), at);
+        }
+        return out.size() - at;
+    }
+
+    /** The same, but it returns the value's {@link RowHash#BODIES hash}. */
+    static long appendAndHashValue(long row, ByteSink out) {
+        int header = Block.lowHalf(row);
+        return isSmall(header) ? SmallRow.appendAndHashValue(row, header, out) : appendAndHashLargeValue(row, out);
+    }
+
+    private static long appendAndHashLargeValue(long row, ByteSink out) {
+        int length = Block.valueLength(row);
+        int at = out.reserve(length);
+        if (isInline(row)) {
+            return RowHash.BODIES.hashWhileReading(valueAddress(row), out.array(), at, length);
+        }
+        readValue(row, out.array(), at);
+        return RowHash.BODIES.hash(out.array(), at, length);
+    }
+
+    /** Like {@link #appendValue}, for a row that may be changing or freed. A value in pieces counts as absent, as its chain is unsafe. */
     static int appendGuessedValue(long row, ByteSink out) {
+        int header = Block.lowHalf(row);
+        int at = out.size();
+        if (isSmall(header)) {
+            SmallRow.appendValue(row, header, out);
+            return out.size() - at;
+        }
         int keyLength = Block.keyLength(row);
         int length = Block.valueLength(row);
         if (!isInline(keyLength, length)) {
             return MemoryTable.ABSENT;
         }
-        int at = out.reserve(length);
-        Memory.read(Block.keyAddress(row) + keyLength, out.array(), at, length);
+        out.reserve(length);
+        Memory.read(row + Block.HEADER_BYTES + keyLength, out.array(), at, length);
         return length;
     }
 
@@ -128,17 +225,6 @@ final class RowLayout {
         for (int done = 0; done < length; done += PIECE_CAPACITY) {
             Memory.read(piece + PIECE_DATA, target, offset + done, Math.min(PIECE_CAPACITY, length - done));
             piece = Memory.getLong(piece + PIECE_NEXT);
-        }
-    }
-
-    /** Copies the key, and the value after it, to the start of the array. */
-    static void readRow(long row, byte[] target) {
-        int keyLength = Block.keyLength(row);
-        if (isInline(row)) {
-            Memory.read(Block.keyAddress(row), target, 0, keyLength + Block.valueLength(row));
-        } else {
-            Memory.read(Block.keyAddress(row), target, 0, keyLength);
-            readValue(row, target, keyLength);
         }
     }
 
@@ -174,7 +260,7 @@ final class RowLayout {
     }
 
     private static long firstPiece(long row) {
-        return isInline(row) ? 0 : Memory.getLong(valueAddress(row));
+        return isSmall(row) || isInline(row) ? 0 : Memory.getLong(valueAddress(row));
     }
 
     private static long valueAddress(long row) {

@@ -5,7 +5,6 @@ import static io.twinlog.storage.memory.TableAccess.ENDED;
 import static io.twinlog.storage.memory.TableAccess.STOPPED;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.storage.offheap.Memory;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ final class RowScanner {
     private ByteSink fence = new ByteSink();
     private ByteSink nextFence = new ByteSink();
     private long[] sorted = new long[2 * Bucket.CELLS];
-    private byte[] row = new byte[FIRST_ROW_BYTES];
+    private final ByteSink row = new ByteSink(FIRST_ROW_BYTES);
     private byte @Nullable [] padded;
     private int window;
     private int use;
@@ -61,6 +60,9 @@ final class RowScanner {
     /** Visits the rows of one hash from a key on, and below {@code to}. */
     private int scanRange(
             MemoryTable table, int hash, byte[] from, boolean fromExcluded, byte @Nullable [] to, RowVisitor visitor) {
+        if (table.hashesWholeKeys) {
+            return scanKeysOfHash(table, hash, from, fromExcluded, to, false, visitor);
+        }
         byte[] start = from;
         int length = from.length;
         boolean excluded = fromExcluded;
@@ -110,6 +112,10 @@ final class RowScanner {
     int scanDescending(MemoryTable table, byte[] from, byte[] to, RowVisitor visitor) {
         owner = table.owner;
         int hash = table.hash(from, 0, from.length);
+        if (table.hashesWholeKeys) {
+            begin(table, false);
+            return scanKeysOfHash(table, hash, from, false, to, true, visitor);
+        }
         byte[] key = to;
         for (boolean first = true; ; first = false) {
             if (!cursor.open(table, hash, key, 0, key.length, KeyCursor.RANGE | KeyCursor.READ)) {
@@ -139,6 +145,37 @@ final class RowScanner {
             }
             key = highestKeyBelow(fence);
         }
+    }
+
+    /** The same in a table that is hashed on whole keys, where each of a hash's rows has a cell of its own. */
+    private int scanKeysOfHash(
+            MemoryTable table,
+            int hash,
+            byte[] from,
+            boolean fromExcluded,
+            byte @Nullable [] to,
+            boolean descending,
+            RowVisitor visitor) {
+        long bucket = cursor.openBucket(table.hashIndex(), hash, (use & KeyCursor.WRITE) != 0);
+        if (bucket == 0) {
+            return BUSY;
+        }
+        int count = sortEntries(table.hashIndex(), bucket, hash, hash + 1);
+        for (int i = 0; i < count; i++) {
+            long block = TaggedAddress.block(sorted[descending ? count - 1 - i : i]);
+            row.truncate(0);
+            RowLayout.appendKey(block, row);
+            if (compareRowWith(from) >= (fromExcluded ? 1 : 0)
+                    && (to == null || compareRowWith(to) < 0)
+                    && !visit(block, visitor)) {
+                return STOPPED;
+            }
+        }
+        return ENDED;
+    }
+
+    private int compareRowWith(byte[] bound) {
+        return Arrays.compareUnsigned(row.array(), 0, row.size(), bound, 0, bound.length);
     }
 
     private byte[] highestKeyBelow(ByteSink bound) {
@@ -196,12 +233,12 @@ final class RowScanner {
     }
 
     private int scanBucket(MemoryTable table, long bucket, int lowestHash, int endHash, RowVisitor visitor) {
-        int count = sortEntries(bucket, lowestHash);
-        for (int i = 0; i < count && TaggedAddress.tag(sorted[i]) < endHash; i++) {
+        int count = sortEntries(table.hashIndex(), bucket, lowestHash, endHash);
+        for (int i = 0; i < count; i++) {
             long block = TaggedAddress.block(sorted[i]);
             int outcome = Block.kind(block) == Block.ROW
                     ? (visit(block, visitor) ? ENDED : STOPPED)
-                    : scanRange(table, TaggedAddress.tag(sorted[i]), LOWEST, false, null, visitor);
+                    : scanRange(table, lowestHash + TaggedAddress.tag(sorted[i]), LOWEST, false, null, visitor);
             if (outcome != ENDED) {
                 return outcome;
             }
@@ -209,20 +246,42 @@ final class RowScanner {
         return ENDED;
     }
 
-    /** The hashes of a bucket share their top bit, so its entries sort as signed numbers. */
-    private int sortEntries(long bucket, int lowestHash) {
+    /** Lists a bucket's entries of these hashes in the table's order, each tagged with how far its hash is from the lowest. */
+    private int sortEntries(HashIndex index, long bucket, int lowestHash, int endHash) {
+        int depth = index.depthOf(lowestHash);
+        int hashAfterBucket = index.hashAfterBucketOf(lowestHash);
         int count = 0;
         for (long line = bucket; line != 0; line = Bucket.next(line)) {
             if (sorted.length < count + Bucket.CELLS) {
                 sorted = Arrays.copyOf(sorted, 2 * sorted.length);
             }
             for (int i = Bucket.countIn(line) - 1; i >= 0; i--) {
-                sorted[count] = Memory.getLong(Bucket.cell(line, i));
-                count += TaggedAddress.tag(sorted[count]) >= lowestHash ? 1 : 0;
+                int hash = index.hashAt(line, i, depth, hashAfterBucket, row);
+                if (hash >= lowestHash && hash < endHash) {
+                    insert(TaggedAddress.of(hash - lowestHash, Bucket.block(Bucket.cell(line, i))), count++);
+                }
             }
         }
-        Arrays.sort(sorted, 0, count);
         return count;
+    }
+
+    private void insert(long entry, int count) {
+        int at = count;
+        for (; at > 0 && isAfter(sorted[at - 1], entry); at--) {
+            sorted[at] = sorted[at - 1];
+        }
+        sorted[at] = entry;
+    }
+
+    /** Only rows can have equal hashes. */
+    private boolean isAfter(long entry, long other) {
+        if (TaggedAddress.tag(entry) != TaggedAddress.tag(other)) {
+            return entry > other;
+        }
+        row.truncate(0);
+        int first = RowLayout.appendKey(TaggedAddress.block(entry), row);
+        RowLayout.appendKey(TaggedAddress.block(other), row);
+        return Arrays.compareUnsigned(row.array(), 0, first, row.array(), first, row.size()) > 0;
     }
 
     /** Returns the first hash beyond the buckets whose rows it loaded. They are not latched yet, so it only guesses. */
@@ -247,7 +306,7 @@ final class RowScanner {
     private int queueBelow(long block, int queued) {
         int sizeClass = Block.sizeClass(block);
         if (sizeClass == SizeClass.OVERFLOW_LINE) {
-            return queueLine(block, queued);
+            return queueLine(block & -SizeClass.LINE_BYTES, queued);
         }
         int count = queued;
         if (SizeClass.isLeaf(sizeClass)) {
@@ -260,10 +319,10 @@ final class RowScanner {
 
     private int queueLine(long line, int queued) {
         int count = queued;
-        for (int i = 0; i < Bucket.CELLS && Memory.getLong(Bucket.cell(line, i)) != 0; i++) {
-            count = queue(TaggedAddress.blockAt(Bucket.cell(line, i)), count);
+        for (int i = Math.min(Bucket.CELLS, Bucket.countIn(line)) - 1; i >= 0; i--) {
+            count = queue(Bucket.block(Bucket.cell(line, i)), count);
         }
-        return count;
+        return Bucket.links(line) == 0 ? count : queue(Bucket.guessNext(line), count);
     }
 
     private int queue(long block, int queued) {
@@ -299,20 +358,11 @@ final class RowScanner {
 
     private boolean visit(long block, RowVisitor visitor) {
         boolean inline = InlineEntry.is(block);
-        int keyLength = KeyOrder.lengthOf(block);
-        int valueLength = inline ? InlineEntry.VALUE.length : Block.valueLength(block);
-        if (row.length < keyLength + valueLength) {
-            row = new byte[Math.max(2 * row.length, keyLength + valueLength)];
-        }
-        if (inline) {
-            InlineEntry.read(block, row);
-        } else {
-            RowLayout.readRow(block, row);
-        }
-        byte[] copy = row;
-        if (copy.length > KEPT_ROW_BYTES) {
-            row = new byte[FIRST_ROW_BYTES];
-        }
+        row.truncate(0);
+        int keyLength = inline ? InlineEntry.appendKey(block, row) : RowLayout.appendKey(block, row);
+        int valueLength = inline ? InlineEntry.appendValue(row) : RowLayout.appendValue(block, row);
+        byte[] copy = row.array();
+        row.clear(KEPT_ROW_BYTES);
         return visitor.visit(copy, keyLength, valueLength);
     }
 }

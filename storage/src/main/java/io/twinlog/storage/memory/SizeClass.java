@@ -1,7 +1,7 @@
 package io.twinlog.storage.memory;
 
 /**
- * The sizes that blocks come in: steps of 8 bytes up to 512, then 16 steps to each doubling.
+ * The sizes that blocks come in: steps of 4 bytes up to 256, of 8 up to 512, then 16 steps to each doubling.
  *
  * <p>Each part of an index has a class to itself, and starts on a cache line. A block keeps its class until its chunk
  * is given back, which happens only while one thread has the store to itself. So a thread that follows a stale pointer
@@ -18,19 +18,20 @@ final class SizeClass {
     static final int LEAF = SMALL_LEAF + 1;
     static final int INNER_NODE = LEAF + 1;
     static final int OVERFLOW_LINE = INNER_NODE + 1;
-    static final int SEGMENT = OVERFLOW_LINE + 1;
-    static final int COUNT = SEGMENT + 1;
+    static final int FIRST_SEGMENT = OVERFLOW_LINE + 1;
+    static final int COUNT = FIRST_SEGMENT + Segment.SIZES;
 
     static final int LINE_BYTES = 64;
 
     private static final int FINE_BITS = 9;
-    private static final int FINE_CLASSES = (1 << FINE_BITS) / Long.BYTES;
+    static final int MOST_FINE_BYTES = 1 << FINE_BITS;
+    private static final int FINE_CLASSES = MOST_FINE_BYTES / Block.ALIGNMENT;
     private static final int STEP_BITS = 4;
     /** Has room for any class that a header can name, since a stale pointer may lead to something that is no header. */
     private static final int[] BYTES = new int[1 << Byte.SIZE];
 
     static {
-        for (int bytes = MIN_BYTES; bytes <= MAX_BYTES; bytes += Long.BYTES) {
+        for (int bytes = MIN_BYTES; bytes <= MAX_BYTES; bytes += Block.ALIGNMENT) {
             BYTES[of(bytes)] = bytes;
         }
         BYTES[TINY_LEAF] = LINE_BYTES;
@@ -38,7 +39,9 @@ final class SizeClass {
         BYTES[LEAF] = TreeNode.LEAF_BYTES;
         BYTES[INNER_NODE] = Math.ceilDiv(TreeNode.INNER_BYTES, LINE_BYTES) * LINE_BYTES;
         BYTES[OVERFLOW_LINE] = LINE_BYTES;
-        BYTES[SEGMENT] = Segment.BYTES;
+        for (int size = 0; size < Segment.SIZES; size++) {
+            BYTES[FIRST_SEGMENT + size] = Segment.bytesOfSize(size);
+        }
     }
 
     private SizeClass() {}
@@ -46,8 +49,9 @@ final class SizeClass {
     /** The smallest class that holds this many bytes. */
     static int of(int bytes) {
         int last = Math.max(bytes, MIN_BYTES) - 1;
-        if (last < 1 << FINE_BITS) {
-            return last / Long.BYTES;
+        if (last < MOST_FINE_BYTES) {
+            // Each class keeps holes of its own, so the upper half uses only every second one.
+            return last >>> TaggedAddress.ALIGNMENT_BITS | last >>> (FINE_BITS - 1);
         }
         int power = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(last);
         int step = (last - (1 << power)) >> (power - STEP_BITS);
@@ -56,6 +60,15 @@ final class SizeClass {
 
     static boolean isIndex(int sizeClass) {
         return sizeClass >= TINY_LEAF;
+    }
+
+    static boolean isSegment(int sizeClass) {
+        return sizeClass >= FIRST_SEGMENT;
+    }
+
+    /** For a class of up to {@link #MOST_FINE_BYTES}. */
+    static int fineBytes(int sizeClass) {
+        return (sizeClass + 1) * Block.ALIGNMENT;
     }
 
     static boolean isLeaf(int sizeClass) {

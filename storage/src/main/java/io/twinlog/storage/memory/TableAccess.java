@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * is passed with it.
  *
  * <p>A {@link Mode#LATCHING latching} access latches what it reads and writes, absent rows and scanned ranges included,
- * until {@link #releaseLatches}. Reads share latches, unless they are {@code forWrite}. It never waits for another's
- * latch, but answers {@link #BUSY} and changes nothing. A key that it has written can be written again without that
+ * until {@link #releaseLatches}. Reads share latches, unless they are {@code forWrite}. It waits for another's
+ * latch for a few microseconds at most, and then answers {@link #BUSY} and changes nothing. A key that it has written can be written again without that
  * answer, so a caller can always undo.
  *
  * <p>While the store's sole owner is at work, no other access may be in a call or hold a latch.
@@ -54,10 +54,13 @@ public final class TableAccess implements AutoCloseable {
     /** The row that the last {@link #peek} found, or 0. It may be gone by now. */
     long peekedRow;
 
-    private final Prefetcher prefetcher;
+    private final BucketPrefetcher bucketPrefetcher;
+    private final TreePrefetcher treePrefetcher;
     private final EntryPrefetcher entryPrefetcher;
     /** One for each level of nesting, since a visitor may start another scan. */
     private RowScanner[] scanners = {};
+
+    private final ByteSink scratch = new ByteSink(0);
 
     private int runningScans;
     private boolean closed;
@@ -85,8 +88,9 @@ public final class TableAccess implements AutoCloseable {
         KeyCursor entryCursor = new KeyCursor(latches, hints);
         keeper = new IndexKeeper(
                 cursor, editor, entryCursor, new RowEditor(set, allocator, latches, entryCursor, leastDepth));
-        prefetcher = new Prefetcher(hints);
-        entryPrefetcher = new EntryPrefetcher(this, prefetcher);
+        treePrefetcher = new TreePrefetcher(hints);
+        bucketPrefetcher = new BucketPrefetcher(treePrefetcher);
+        entryPrefetcher = new EntryPrefetcher(this, treePrefetcher);
         unlatched = mode == Mode.APPLYING && borrowed == null
                 ? new TableAccess(store, set, mode, new HeldLatches(0, 0), allocator)
                 : this;
@@ -123,11 +127,11 @@ public final class TableAccess implements AutoCloseable {
         return length;
     }
 
-    private static int readValue(long row, @Nullable ByteSink out) {
+    private int readValue(long row, @Nullable ByteSink out) {
         if (InlineEntry.is(row)) {
             return out == null ? InlineEntry.VALUE.length : InlineEntry.appendValue(out);
         }
-        return out == null ? Block.valueLength(row) : RowLayout.appendValue(row, out);
+        return out == null ? RowLayout.valueLength(row, scratch) : RowLayout.appendValue(row, out);
     }
 
     /** Stores the row, and keeps its index entries. Appends the old value to {@code old}, and returns as {@link #get} does. */
@@ -327,7 +331,12 @@ public final class TableAccess implements AutoCloseable {
     /** @param withValue false if only the row's existence will be asked for */
     public void willNeed(MemoryTable table, RowKey key, boolean withValue) {
         checkReadable(table);
-        prefetcher.add(table, table.hashOf(key), key, withValue);
+        HashIndex index = table.index;
+        if (index == null) {
+            treePrefetcher.add(table, key, 0);
+        } else {
+            bucketPrefetcher.add(table, index, table.hashOf(key), key, withValue);
+        }
     }
 
     /**
@@ -347,17 +356,24 @@ public final class TableAccess implements AutoCloseable {
      * keys, that takes a fraction of the time of missing them one by one.
      */
     public void prefetch() {
-        prefetcher.run();
+        bucketPrefetcher.run();
+        treePrefetcher.run();
         if (!entryPrefetcher.isEmpty()) {
             entryPrefetcher.noteEntries();
-            prefetcher.run();
+            treePrefetcher.run();
         }
     }
 
     /** Forgets what was noted for the next {@link #prefetch}. */
     public void forgetNeeds() {
-        prefetcher.clear();
+        bucketPrefetcher.clear();
+        treePrefetcher.clear();
         entryPrefetcher.clear();
+    }
+
+    /** How often it has met another's latch, even if that went in time. */
+    public long latchesMet() {
+        return latches.met;
     }
 
     public void releaseLatches() {

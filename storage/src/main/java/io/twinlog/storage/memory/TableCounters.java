@@ -11,7 +11,10 @@ final class TableCounters {
     static final int CHECKSUM = 1;
     static final int BYTES = 2;
 
-    private static final int PER_TABLE = 3;
+    /** Of its {@link HashIndex}. */
+    static final int INDEX_ENTRIES = 3;
+
+    private static final int PER_TABLE = 4;
     /** Unused elements at both ends, so that two threads' tallies never share a cache line. */
     private static final int PADDING = 16;
 
@@ -27,6 +30,10 @@ final class TableCounters {
     void addRows(int owner, int rows, long checksum) {
         counters[indexOf(owner, ROWS)] += rows;
         counters[indexOf(owner, CHECKSUM)] += checksum;
+    }
+
+    void addIndexEntries(int owner, int entries) {
+        counters[indexOf(owner, INDEX_ENTRIES)] += entries;
     }
 
     void addBytes(int owner, int bytes) {

@@ -69,6 +69,10 @@ final class TableSet {
         if (table.owner >= tables.length || tables[table.owner] != table) {
             throw new IllegalArgumentException("the table is not one of this store's, or was dropped before");
         }
+        for (Allocator allocator : allocators) {
+            // The error that was small beside this table may not be small beside the rest.
+            reportBytes(allocator.counters, true);
+        }
         table.retired = true;
         tables[table.owner] = null;
         generation++;
@@ -198,8 +202,9 @@ final class TableSet {
         }
     }
 
+    /** One thread may have deleted rows that another has yet to report. */
     long usedBytes() {
-        return closed ? 0 : reportedBytes.get() + ownersAllocator.counters.unreportedBytes();
+        return closed ? 0 : Math.max(0, reportedBytes.get() + ownersAllocator.counters.unreportedBytes());
     }
 
     /** A latching access calls this between batches. */

@@ -4,13 +4,13 @@ import io.twinlog.storage.offheap.AddressSpace;
 import io.twinlog.storage.offheap.Memory;
 
 /**
- * One word of an index: a block's address, and a tag by which a search can pass over the block
- * without loading it. The tag is a hash in a hash index, and a few bytes of the key in a tree.
+ * One word of a tree or a list: a block's address, and a tag by which a search can pass over the block
+ * without loading it. In a tree, the tag is a few bytes of the key.
  */
 final class TaggedAddress {
     static final int BYTES = Long.BYTES;
 
-    private static final int ALIGNMENT_BITS = 3;
+    static final int ALIGNMENT_BITS = 2;
     static final int ADDRESS_BITS = AddressSpace.BITS - ALIGNMENT_BITS;
 
     static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;

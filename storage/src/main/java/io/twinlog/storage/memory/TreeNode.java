@@ -1,5 +1,6 @@
 package io.twinlog.storage.memory;
 
+import io.twinlog.storage.offheap.AddressSpace;
 import io.twinlog.storage.offheap.Memory;
 
 /**
@@ -40,13 +41,15 @@ final class TreeNode {
 
     static final int FIRST_STEP = CAPACITY + 1 - LATER_STEPS;
 
+    private static final int LINE_BITS = Integer.numberOfTrailingZeros(SizeClass.LINE_BYTES);
     private static final int FIELD_BITS = 16;
     private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
     private TreeNode() {}
 
     static long latch(long node) {
-        return node + LATCH;
+        // A stale pointer may be to anything, and some processors fault on an atomic load that is not aligned.
+        return (node & -SizeClass.LINE_BYTES) + LATCH;
     }
 
     static boolean isInner(long block) {
@@ -84,16 +87,16 @@ final class TreeNode {
 
     /** The parent, or 0 for a root. It is changed only under the table's monitor. */
     static long parent(long node) {
-        return TaggedAddress.blockAt(node + PARENT);
+        return (Memory.getLong(node + PARENT) << LINE_BITS) & (AddressSpace.BYTES - 1);
     }
 
     /** The hash under which a hashed table keeps the node's tree. */
     static int hash(long node) {
-        return TaggedAddress.tag(Memory.getLong(node + PARENT));
+        return (int) (Memory.getLong(node + PARENT) >>> Integer.SIZE);
     }
 
     static void setParent(long node, int hash, long parent) {
-        Memory.putLong(node + PARENT, TaggedAddress.of(hash, parent));
+        Memory.putLong(node + PARENT, (long) hash << Integer.SIZE | parent >>> LINE_BITS);
     }
 
     static long entryCell(long node, int index) {

@@ -1,5 +1,6 @@
 package io.twinlog.storage.offheap;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -17,6 +18,14 @@ final class SegmentAccess {
 
     private SegmentAccess() {}
 
+    static byte getByte(long address) {
+        return ALL.get(JAVA_BYTE, address);
+    }
+
+    static void putByte(long address, byte value) {
+        ALL.set(JAVA_BYTE, address, value);
+    }
+
     static int getInt(long address) {
         return ALL.get(JAVA_INT_UNALIGNED, address);
     }
@@ -31,6 +40,14 @@ final class SegmentAccess {
 
     static void putLong(long address, long value) {
         ALL.set(JAVA_LONG_UNALIGNED, address, value);
+    }
+
+    static long getLong(Object array, long index) {
+        return of(array).get(JAVA_LONG_UNALIGNED, index);
+    }
+
+    static void putLong(Object array, long index, long value) {
+        of(array).set(JAVA_LONG_UNALIGNED, index, value);
     }
 
     static long getLongVolatile(@Nullable Object array, long address) {

@@ -27,7 +27,7 @@ class BucketRacesTest {
     @Test
     void aKeyInATreeCanBeWrittenAgainWhileAnotherHoldsItsBucket() {
         try (MemoryStore store = new MemoryStore(1)) {
-            MemoryTable table = store.createHashed();
+            MemoryTable table = withChosenHashes(store);
             ByteSink sink = new ByteSink();
             IntStream.range(1, Bucket.CELLS).forEach(hash -> put(store.access(), table, key(hash, 0), sink));
             IntStream.range(0, 200).forEach(i -> put(store.access(), table, key(Bucket.CELLS, i), sink));
@@ -48,14 +48,14 @@ class BucketRacesTest {
     @Test
     void aRowIsFoundWhileSegmentsAreFreedAndUsedAgain() {
         try (MemoryStore store = new MemoryStore(1)) {
-            List<MemoryTable> tables = List.of(store.createHashed(), store.createHashed());
+            List<MemoryTable> tables = List.of(withChosenHashes(store), withChosenHashes(store));
             RowKey steady = key(HashIndex.HASH_LIMIT - 1, 0);
             ByteSink sink = new ByteSink();
             // A tree, so that its readers do not latch the bucket and prevent the splits.
             IntStream.range(0, 200).forEach(i -> put(store.access(), tables.getFirst(), key(steady.hash(), i), sink));
             TableAccess reshaper = store.newAccess(Mode.LATCHING);
             List<RowKey> bunch =
-                    IntStream.range(0, 30).mapToObj(i -> key(i << 15, 0)).toList();
+                    IntStream.range(0, 30).mapToObj(i -> key(i << 13, 0)).toList();
             List<IntConsumer> readers = IntStream.range(0, 6)
                     .mapToObj(_ -> reader(store.newAccess(Mode.LATCHING), tables.getFirst(), steady))
                     .toList();
@@ -75,20 +75,25 @@ class BucketRacesTest {
     @Test
     void aBucketIsNotTrustedOnceItsSegmentHasPassedToAnotherTable() {
         try (MemoryStore store = new MemoryStore(1)) {
-            MemoryTable table = store.createHashed();
+            MemoryTable table = withChosenHashes(store);
             HashIndex index = Objects.requireNonNull(table.index);
             KeyCursor reader = new KeyCursor(new HeldLatches(1, 0), new LeafHints(table.set));
-            long entry = index.entryOf(0);
+            long entry = index.segmentOf(0);
             assertTrue(reader.readBucket(index, 0, entry));
 
-            IntStream.range(0, 30).forEach(i -> put(store.access(), table, key(i << 15, 0), new ByteSink()));
+            IntStream.range(0, 30).forEach(i -> put(store.access(), table, key(i << 13, 0), new ByteSink()));
             // The splits have freed that segment, and a new table takes a freed one.
-            IntStream.range(0, 30).forEach(_ -> store.createHashed());
+            IntStream.range(0, 30).forEach(_ -> withChosenHashes(store));
             assertFalse(Latch.isChanging(Latch.read(HashIndex.bucketIn(entry, 0))));
-            assertNotEquals(entry, index.entryOf(0));
+            assertNotEquals(entry, index.segmentOf(0));
 
             assertFalse(reader.readBucket(index, 0, entry));
         }
+    }
+
+    /** A table that is hashed on whole keys has no trees, and may work a row's hash out again. */
+    private static MemoryTable withChosenHashes(MemoryStore store) {
+        return store.createHashed((_, _, _) -> Integer.BYTES);
     }
 
     private static IntConsumer reader(TableAccess access, MemoryTable table, RowKey key) {

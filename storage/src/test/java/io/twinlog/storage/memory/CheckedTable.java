@@ -39,11 +39,12 @@ final class CheckedTable {
             case HASHED_BY_GROUP -> store.createHashed(GROUP);
             case HASHED_BY_KEY -> store.createHashed();
         };
+        table.packValues();
         KeyedHash hasher = new KeyedHash(hashSeed);
         Comparator<byte[]> byHash = Comparator.comparingInt(key -> switch (kind) {
             case ORDERED -> 0;
-            case HASHED_BY_GROUP -> TaggedAddress.tag(hasher.hash(key, 0, GROUP.of(key, 0, key.length)));
-            case HASHED_BY_KEY -> TaggedAddress.tag(hasher.hash(key, 0, key.length));
+            case HASHED_BY_GROUP -> (int) (hasher.hash(key, 0, GROUP.of(key, 0, key.length)) >>> -29);
+            case HASHED_BY_KEY -> (int) (hasher.hash(key, 0, key.length) >>> -29);
         });
         this.model = new TreeMap<>(byHash.thenComparing(Arrays::compareUnsigned));
     }

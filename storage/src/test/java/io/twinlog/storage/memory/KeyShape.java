@@ -17,7 +17,9 @@ enum KeyShape {
     /** Keys that agree for far longer than an entry is. */
     LONG_PREFIX,
     /** Some keys are near the limit. */
-    HUGE;
+    HUGE,
+    /** Keys of one text or bytes column, whose frame is not stored, and keys that only nearly look so. */
+    FRAMED;
 
     byte[] key(int number) {
         return switch (this) {
@@ -29,6 +31,7 @@ enum KeyShape {
             case HIGH_BYTES -> join(new byte[0], highBytes(number));
             case LONG_PREFIX -> join(text("x".repeat(120) + number % 3), text("y".repeat(70) + number));
             case HUGE -> join(noise(number % 50, 4), noise(number, number % 40 == 0 ? 8000 : 9));
+            case FRAMED -> framed(number);
         };
     }
 
@@ -48,6 +51,16 @@ enum KeyShape {
         byte[] bytes = new byte[length];
         new SplittableRandom(seed).nextBytes(bytes);
         return bytes;
+    }
+
+    /** Neighbouring numbers differ only in the frame. */
+    private static byte[] framed(int number) {
+        int content = number / 6;
+        byte[] key = noise(content, content % 100 == 0 ? 250 + content % 7 * 2 : 5 + content % 50);
+        key[0] = (byte) (1 + number % 3);
+        key[key.length - 2] = 0;
+        key[key.length - 1] = (byte) (1 + number / 3 % 2);
+        return key;
     }
 
     private static byte[] extremeDigits(int number) {

@@ -2,6 +2,9 @@ package io.twinlog.storage.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.storage.offheap.AddressSpace;
+import io.twinlog.storage.offheap.ChunkSupply;
+import io.twinlog.storage.offheap.Memory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -9,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyedHashTest {
     private static final int KEYS = 1 << 18;
+    private static final int MARGIN = 24;
 
     static Stream<IntFunction<byte[]>> regularKeys() {
         return Stream.of(
@@ -37,7 +42,7 @@ class KeyedHashTest {
             int[] tags = IntStream.range(0, KEYS)
                     .map(i -> tag(hasher, keys.apply(i)))
                     .toArray();
-            for (int shift : new int[] {0, 10, TaggedAddress.TAG_BITS - 10}) {
+            for (int shift : new int[] {0, 10, KeyedHash.TAG_BITS - 10}) {
                 int[] counts = new int[1024];
                 Arrays.stream(tags).forEach(tag -> counts[(tag >>> shift) % counts.length]++);
                 double mean = (double) KEYS / counts.length;
@@ -84,7 +89,44 @@ class KeyedHashTest {
         assertThat(pairs).isPositive();
     }
 
+    @Test
+    void hashingWhileCopyingGivesTheSameHashAndTouchesOnlyItsOwnBytes() {
+        SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+        KeyedHash hasher = new KeyedHash(random.nextLong());
+        int chunk = ChunkSupply.SHARED.takeUntouched();
+        long start = AddressSpace.startOf(chunk);
+        try {
+            for (int length = 0; length <= 300; length++) {
+                byte[] source = noise(random, length);
+                byte[] expected = noise(random, length);
+                int from = random.nextInt(MARGIN + 1);
+                int to = random.nextInt(MARGIN + 1);
+                long hash = hasher.hash(source, from, length);
+                byte[] actual = expected.clone();
+                Memory.write(start, expected, 0, expected.length);
+                System.arraycopy(source, from, expected, to, length);
+
+                assertThat(hasher.hashWhileWriting(source, from, length, start + to))
+                        .isEqualTo(hash);
+                assertThat(hasher.hashWhileReading(start + to, actual, to, length))
+                        .isEqualTo(hash);
+
+                assertThat(actual).as("read, of %d", length).isEqualTo(expected);
+                Memory.read(start, actual, 0, actual.length);
+                assertThat(actual).as("written, of %d", length).isEqualTo(expected);
+            }
+        } finally {
+            ChunkSupply.SHARED.giveBack(chunk);
+        }
+    }
+
+    private static byte[] noise(SplittableRandom random, int length) {
+        byte[] bytes = new byte[length + MARGIN];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
     private static int tag(KeyedHash hasher, byte[] key) {
-        return TaggedAddress.tag(hasher.hash(key, 0, key.length));
+        return hasher.tag(key, 0, key.length);
     }
 }

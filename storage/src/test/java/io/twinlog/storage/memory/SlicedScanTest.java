@@ -22,11 +22,11 @@ class SlicedScanTest {
             IntStream.range(0, rows).forEach(row -> table.put(new RowKey(key(row)), new byte[1], 0, 1, new ByteSink()));
             SlicedScan scan = SlicedScan.fitting(table);
 
-            List<Integer> first = page(scan, table, _ -> true, List.of());
+            List<Integer> first = page(store, scan, table, _ -> true, List.of());
             List<Integer> seen = new ArrayList<>(first);
             IntStream.range(0, stripes).forEach(stripe -> {
                 for (List<Integer> page = first; !page.isEmpty(); seen.addAll(page)) {
-                    page = page(scan, table, part -> part % stripes == stripe, page);
+                    page = page(store, scan, table, part -> part % stripes == stripe, page);
                 }
             });
             assertThat(seen.stream().sorted().toList())
@@ -34,11 +34,15 @@ class SlicedScanTest {
         }
     }
 
-    private static List<Integer> page(SlicedScan scan, MemoryTable table, IntPredicate parts, List<Integer> before) {
+    private static List<Integer> page(
+            MemoryStore store, SlicedScan scan, MemoryTable table, IntPredicate parts, List<Integer> before) {
         List<Integer> page = new ArrayList<>();
         scan.visit(
+                store.newAccess(TableAccess.Mode.READING),
                 table,
                 parts,
+                before.isEmpty() ? 0 : scan.stepOf(table, key(before.getLast())),
+                scan.steps(),
                 before.isEmpty() ? null : key(before.getLast()),
                 (row, _, _) -> page.add(ByteBuffer.wrap(row).getInt()) && page.size() < PAGE);
         return page;

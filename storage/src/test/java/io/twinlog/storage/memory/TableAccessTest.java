@@ -52,6 +52,21 @@ class TableAccessTest {
         assertThat(second.remove(table, key(1), sink)).isEqualTo(8);
     }
 
+    @Test
+    void aDropLeavesNoBytesThoughAThreadHadYetToReportItsOwn() {
+        MemoryTable table = create(Kind.values()[0]);
+        IntStream.range(0, 100_000).forEach(i -> put(store.access(), table, i));
+        put(first, table, -1);
+        first.releaseLatches();
+
+        store.drop(table);
+        while (store.needsMaintenance()) {
+            store.maintain();
+        }
+
+        assertThat(store.usedBytes()).isZero();
+    }
+
     @ParameterizedTest
     @EnumSource
     void absenceAndScannedRangesAreLatched(Kind kind) {
@@ -120,9 +135,9 @@ class TableAccessTest {
         first.releaseLatches();
         second.releaseLatches();
         assertThat(store.needsMaintenance()).isTrue();
-        long entry = table.hashIndex().entryOf(0);
+        long entry = table.hashIndex().segmentOf(0);
         MemoryStoreTest.settle(store);
-        assertThat(table.hashIndex().entryOf(0)).isNotEqualTo(entry);
+        assertThat(table.hashIndex().segmentOf(0)).isNotEqualTo(entry);
     }
 
     @Test

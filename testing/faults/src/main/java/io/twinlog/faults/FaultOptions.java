@@ -3,10 +3,12 @@ package io.twinlog.faults;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.faults.recorders.Recorders;
+import io.twinlog.measure.zones.ZoneOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,6 +53,16 @@ final class FaultOptions {
     @Mixin
     WaveOptions wave = new WaveOptions();
 
+    @Mixin
+    ZoneOptions zones = new ZoneOptions();
+
+    /** What a zone that falters needs, and was not given. */
+    void prepareForFaltering() {
+        zones.roundTripMs = Objects.requireNonNullElse(zones.roundTripMs, ZoneOptions.USUAL_ROUND_TRIP_MS);
+        zones.brokersApart = true;
+        wave.readRate = wave.readRate > 0 ? wave.readRate : ZoneOptions.USUAL_READ_RATE;
+    }
+
     void validate() {
         if (!List.of(5, 7, 9).contains(nodes)) {
             throw new IllegalArgumentException("--nodes must be 5, 7 or 9");
@@ -62,6 +74,7 @@ final class FaultOptions {
         LoadOptions.require("--recorded-rate", recordedRate, 1, 1_000_000);
         LoadOptions.require("--seconds", seconds, 10, 86_400);
         wave.validate();
+        zones.validate();
     }
 
     Set<Recorders.Kind> recorders() {

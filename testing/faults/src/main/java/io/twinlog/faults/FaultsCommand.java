@@ -82,7 +82,13 @@ public final class FaultsCommand implements Callable<Integer> {
             return 0;
         }
         List<Scenario> scenarios = catalogue.select(names);
+        if (scenarios.stream().anyMatch(Scenario::falters)) {
+            options.prepareForFaltering();
+        }
         validate();
+        if (options.zones.isOn() && (!seats.isEmpty() || scenarios.stream().anyMatch(Scenario::cuts))) {
+            throw new IllegalArgumentException("zones go with neither --connect nor a scenario that cuts links");
+        }
         if (!loopback && !PrivateNetwork.isInside() && scenarios.stream().anyMatch(Scenario::cuts)) {
             return PrivateNetwork.runInside(
                     mainClass, spec.root().commandLine().getParseResult().originalArgs());

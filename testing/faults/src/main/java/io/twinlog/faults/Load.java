@@ -1,6 +1,7 @@
 package io.twinlog.faults;
 
 import io.twinlog.bench.NodeComparison;
+import io.twinlog.bench.load.Clients.Placement;
 import io.twinlog.bench.load.Findings;
 import io.twinlog.bench.wave.Wave;
 import io.twinlog.bench.wave.WaveOptions;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The wave, which checks its own answers, and beside it the recorded workload, which the checker judges. */
@@ -40,6 +42,9 @@ final class Load implements AutoCloseable {
     private static final Duration WORKLOAD_LIMIT = Duration.ofMinutes(4);
     /** A median above this means that the wave is still working off what a fault held up. */
     private static final double STEADY_MEDIAN_MS = 100;
+
+    /** So much looks like a slow cluster. It excuses nothing. */
+    private static final double NOTABLE_STEAL = 0.2;
 
     private final Chronicle chronicle;
     private final History history;
@@ -52,25 +57,30 @@ final class Load implements AutoCloseable {
     private final CompletableFuture<Boolean> crash = new CompletableFuture<>();
     private final Workload workload;
 
-    /** Returns once both run. */
-    Load(Supplier<Options> cluster, FaultOptions options, Chronicle chronicle, History history) {
+    /**
+     * Returns once both run.
+     *
+     * @param recorded where the recorded workload's clients stand
+     */
+    Load(Supplier<Options> cluster, Placement recorded, FaultOptions options, Chronicle chronicle, History history) {
         this.chronicle = chronicle;
         this.history = history;
         this.cluster = cluster;
         WaveOptions sizes = options.wave;
         wave = Wave.load(cluster, sizes, chronicle::say);
-        StolenTime stolen = new StolenTime(chronicle);
         waveRun = CompletableFuture.runAsync(
                 () -> wave.driver().run(options.rate, UNTIL_STOPPED, figures -> {
                     chronicle.second(figures);
-                    stolen.look();
+                    if (figures.strain().stolen() >= NOTABLE_STEAL) {
+                        chronicle.say("the host took %.0f%% of this machine's processor time"
+                                .formatted(100 * figures.strain().stolen()));
+                    }
                 }),
                 Thread.ofPlatform().name("wave").daemon()::start);
         // Clients with a short deadline meet unknown outcomes; those with a long one ride failovers out.
-        clients = Stream.iterate(1, seconds -> seconds * 3)
-                .limit(CLIENTS)
-                .map(seconds ->
-                        cluster.get().timeout(Duration.ofSeconds(seconds)).connect())
+        clients = IntStream.range(0, CLIENTS)
+                .mapToObj(number ->
+                        recorded.connect(cluster.get().timeout(Duration.ofSeconds(Math.powExact(3, number))), number))
                 .toList();
         clients.getFirst().onNewEpoch(chronicle::sawEpoch);
         WorkloadSettings settings = new WorkloadSettings(

@@ -1,5 +1,6 @@
 package io.twinlog.faults;
 
+import io.twinlog.bench.load.Clients.Placement;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.checker.history.History;
 import io.twinlog.checker.history.Seating;
@@ -22,7 +23,7 @@ final class OutsideRun {
         FaultLog.parse(read(faultLog), seats);
         History history = new History();
         history.add(new Seating(seats, Long.MIN_VALUE, Long.MAX_VALUE));
-        try (Load load = new Load(() -> Twinlog.options(seats), options, chronicle, history)) {
+        try (Load load = new Load(() -> Twinlog.options(seats), Placement.ANYWHERE, options, chronicle, history)) {
             chronicle.say("recording");
             double end = chronicle.now() + options.seconds;
             while (chronicle.now() < end && !FaultLog.endsTheRun(read(faultLog))) {
@@ -30,7 +31,8 @@ final class OutsideRun {
                 List<Figures> latest = chronicle.figuresSince(chronicle.now() - 2);
                 if (!latest.isEmpty()) {
                     Figures second = latest.getLast();
-                    chronicle.say("%s   disk gap %.0f ms".formatted(second.summary(), second.besideMaxGapMs()));
+                    chronicle.say("%s   disk gap %.0f ms"
+                            .formatted(second.summary(), second.disk().maxGapMs()));
                 }
             }
             load.finish();

@@ -2,6 +2,7 @@ package io.twinlog.faults;
 
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
+import io.twinlog.bench.load.Clients.Placement;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.checker.history.History;
 import io.twinlog.faults.recorders.Recorders;
@@ -35,10 +36,15 @@ final class ScenarioRun {
     static void run(
             List<Scenario> scenarios, Path folder, FaultOptions options, String mainClass, Chronicle chronicle) {
         History history = new History();
-        try (Site site = new Site(folder, options.nodes, options.serverFlags, options.tls)) {
+        try (Site site = new Site(folder, options.nodes, options.serverFlags, options.tls, options.zones)) {
             Runtime.getRuntime().addShutdownHook(new Thread(site::close));
             Stage stage = new Stage(site, chronicle, history, options.wave.seed);
-            Load load = new Load(stage::clientOptions, options, chronicle, history);
+            Placement recorded = Placement.ANYWHERE;
+            if (options.zones.isOn()) {
+                options.wave.placement = site.zones()::connectBroker;
+                recorded = site.zones()::connectAmongNodes;
+            }
+            Load load = new Load(stage::clientOptions, recorded, options, chronicle, history);
             try (stage;
                     load;
                     Recorders recorders = new Recorders(stage, mainClass, options.wave.seed)) {

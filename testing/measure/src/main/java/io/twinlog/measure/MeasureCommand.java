@@ -16,6 +16,8 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.measure.shapes.ShapeOptions;
 import io.twinlog.measure.shapes.ShapeResults;
 import io.twinlog.measure.shapes.ShapeSeries;
+import io.twinlog.measure.zones.ZoneNetwork;
+import io.twinlog.measure.zones.ZoneOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -73,7 +74,7 @@ public final class MeasureCommand implements Callable<Integer> {
     @Option(
             names = "--cores-per-node",
             paramLabel = "N",
-            description = "Pin each node to this many cores of its own, from core 0 up, with taskset.")
+            description = "Pin each node to this many cores of its own, with taskset. The driver gets the rest.")
     int coresPerNode;
 
     @Option(names = "--tls", description = "Give the cluster TLS and credentials, as in production.")
@@ -91,9 +92,14 @@ public final class MeasureCommand implements Callable<Integer> {
     @Mixin
     ShapeOptions shapes = new ShapeOptions();
 
+    @Mixin
+    ZoneOptions zones = new ZoneOptions();
+
     @Spec
     @Nullable
     CommandSpec spec;
+
+    private @Nullable ZoneNetwork network;
 
     /** Parses the measurement's own options, and then the user's again. */
     @Override
@@ -119,12 +125,16 @@ public final class MeasureCommand implements Callable<Integer> {
                 coresPerNode,
                 0,
                 Math.floorDiv(Runtime.getRuntime().availableProcessors(), nodes));
-        List<NodeSpec> specs = pinned(NodeSpec.onLoopback(nodes));
+        List<NodeSpec> specs = Pinning.apply(NodeSpec.onLoopback(nodes), coresPerNode);
         if (options.admissions == WaveOptions.Admissions.HTTP) {
             options.httpAddresses = specs.stream().map(NodeSpec::http).toList();
         }
         run.validate();
         options.validate();
+        zones.validate();
+        if (zones.isOn() && options.admissions == WaveOptions.Admissions.HTTP) {
+            throw new IllegalArgumentException("--admissions http does not cross zones");
+        }
         if (tls && options.admissions == WaveOptions.Admissions.HTTP) {
             throw new IllegalArgumentException("--admissions http does not speak TLS");
         }
@@ -137,14 +147,22 @@ public final class MeasureCommand implements Callable<Integer> {
             if (measurement == Measurement.SLOW_DISKS) {
                 jvmFlags.add(FaultyDisks.find().jvmFlag(scratch.folder().resolve(Pressures.DISK_FAULTS_FILE)));
             }
-            if (tls) {
-                serverFlags.addAll(LocalSecurity.create(scratch.folder()).flags());
+            LocalSecurity security = tls ? LocalSecurity.create(scratch.folder(), ZoneNetwork.HOSTS) : null;
+            if (security != null) {
+                serverFlags.addAll(security.flags());
+            }
+            specs = specs.stream()
+                    .map(node -> node.withFlags(serverFlags).withJvmFlags(jvmFlags))
+                    .toList();
+            if (zones.isOn()) {
+                network = new ZoneNetwork(zones, specs, scratch.folder(), security);
+                scratch.onClose(network::close);
+                specs = network.nodes();
+                options.placement = network::connectBroker;
             }
             int exitCode = 1;
             try {
-                exitCode = work.applyAsInt(scratch.startCluster(specs.stream()
-                        .map(node -> node.withFlags(serverFlags).withJvmFlags(jvmFlags))
-                        .toList()));
+                exitCode = work.applyAsInt(scratch.startCluster(specs));
                 return exitCode;
             } finally {
                 if (keep || exitCode != 0) {
@@ -152,19 +170,6 @@ public final class MeasureCommand implements Callable<Integer> {
                 }
             }
         }
-    }
-
-    /** The driver moves to the cores that are left, if any are. Otherwise a storm would slow the nodes by its own work. */
-    private List<NodeSpec> pinned(List<NodeSpec> specs) {
-        if (coresPerNode == 0) {
-            return specs;
-        }
-        Usage.keepOffCoresBelow(coresPerNode * specs.size());
-        return IntStream.range(0, specs.size())
-                .mapToObj(node -> specs.get(node)
-                        .withPrefix(
-                                List.of("taskset", "-c", node * coresPerNode + "-" + ((node + 1) * coresPerNode - 1))))
-                .toList();
     }
 
     private ToIntFunction<LocalCluster> series() {
@@ -187,7 +192,7 @@ public final class MeasureCommand implements Callable<Integer> {
         Consumer<String> progress = System.out::println;
         try (Trial trial = new Trial(cluster, run, options, progress)) {
             long registration = trial.registration();
-            Figures figures = Objects.requireNonNull(measurement.scenario).apply(trial);
+            Figures figures = Objects.requireNonNull(measurement.scenario).run(trial, network);
             NodeComparison.check(trial.client(), trial.workload().wrongAnswers(), progress);
             Report report = Report.afterChecking(trial.workload(), figures, progress);
             trial.note("failovers", (double) (trial.registration() - registration));

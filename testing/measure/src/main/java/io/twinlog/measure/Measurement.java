@@ -3,6 +3,9 @@ package io.twinlog.measure;
 import io.twinlog.bench.load.Figures;
 import io.twinlog.bench.trial.Recoveries;
 import io.twinlog.bench.trial.Trial;
+import io.twinlog.measure.zones.StandbyTrial;
+import io.twinlog.measure.zones.ZoneNetwork;
+import io.twinlog.measure.zones.ZoneTrials;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -72,15 +75,28 @@ enum Measurement {
     WATCH_KILL("worstLagMs", "--rate 100000", WatchFleet::killFollower),
     WATCH_FREEZE("worstLagMs", "--rate 100000", WatchFleet::freezeFollower),
     MIRROR_BURST("caughtUpMs", "", Watchers::burstUnderMirror),
-    SHAPES("worstRatio", "", null);
+    ZONES("p99Ms", ZoneTrials.OPTIONS + " --seconds 20", ZoneTrials::steady),
+    FALTERING_ZONE("lateSeconds", ZoneTrials.FALTERING_OPTIONS, ZoneTrials::falterBesideLockManager),
+    FALTERING_LEADER("lateSeconds", ZoneTrials.FALTERING_OPTIONS, ZoneTrials::falterWithLockManager),
+    STANDBY("lagP99Ms", StandbyTrial.OPTIONS, StandbyTrial::measure),
+    SHAPES("worstRatio", "", (Scenario) null);
+
+    interface Scenario {
+        /** @param network null unless the nodes are in zones */
+        Figures run(Trial trial, @Nullable ZoneNetwork network);
+    }
 
     final String figure;
     final List<String> options;
 
     /** Null for the shapes, which are a series of workloads. */
-    final @Nullable Function<Trial, Figures> scenario;
+    final @Nullable Scenario scenario;
 
-    Measurement(String figure, String options, @Nullable Function<Trial, Figures> scenario) {
+    Measurement(String figure, String options, Function<Trial, Figures> scenario) {
+        this(figure, options, (trial, _) -> scenario.apply(trial));
+    }
+
+    Measurement(String figure, String options, @Nullable Scenario scenario) {
         this.figure = figure;
         this.options = options.isEmpty() ? List.of() : List.of(options.split(" "));
         this.scenario = scenario;

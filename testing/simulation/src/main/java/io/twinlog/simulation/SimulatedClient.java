@@ -39,7 +39,7 @@ public final class SimulatedClient implements Driver {
         this.world = world;
         this.network = network;
         this.task = host.spawn();
-        this.dice = world.dice().fork();
+        this.dice = world.diceFor(host + " client");
     }
 
     public Task task() {

@@ -15,6 +15,7 @@ import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.simulation.world.Trace;
 import io.twinlog.simulation.world.World;
+import io.twinlog.zones.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,11 +48,16 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Makes the machines {@code n1}, {@code n2} and so on, but starts none. */
     public SimulatedCluster(World world, int seats, Function<ClusterSettings, NodeSettings> configure) {
+        this(world, new Network(world), "n", seats, configure);
+    }
+
+    private SimulatedCluster(
+            World world, Network network, String prefix, int seats, Function<ClusterSettings, NodeSettings> configure) {
         this.world = world;
-        this.network = new Network(world);
+        this.network = network;
         this.configure = configure;
         List<Host> hosts = IntStream.rangeClosed(1, seats)
-                .mapToObj(n -> network.addHost("n" + n))
+                .mapToObj(n -> network.addHost(prefix + n))
                 .toList();
         this.firstSeats = hosts.stream()
                 .map(host -> new Seat(host.name(), host.address()))
@@ -69,11 +75,42 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public static SimulatedCluster start(long seed, int seats, Function<ClusterSettings, NodeSettings> configure) {
-        Trace trace = Boolean.getBoolean("simulation.log") ? Trace.printingTo(System.out) : Trace.silent();
-        SimulatedCluster cluster = new SimulatedCluster(new World(seed, trace), seats, configure);
-        cluster.nodes.forEach(SimulatedNode::start);
-        cluster.awaitReady(cluster.nodes);
-        return cluster;
+        return new SimulatedCluster(scriptedWorld(seed), seats, configure).startAll();
+    }
+
+    public static SimulatedCluster startInZones(long seed, int seats, Zones zones) {
+        return startInZones(seed, seats, zones, node -> new NodeSettings(node, EngineSettings.DEFAULT));
+    }
+
+    /** A ready cluster whose seats are dealt to the zones in turn. Each knows its zone as its rack. */
+    public static SimulatedCluster startInZones(
+            long seed, int seats, Zones zones, Function<ClusterSettings, NodeSettings> configure) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                scriptedWorld(seed),
+                seats,
+                node -> configure.apply(node.with(node.links().inRack("z" + zoneOf(node.name(), zones)))));
+        cluster.network.setZones(zones);
+        cluster.nodes.forEach(node -> node.host().setZone(zoneOf(node.name(), zones)));
+        return cluster.startAll();
+    }
+
+    /** Another ready cluster on the same network, whose machines have this letter before their numbers. Make its clients through this one. */
+    public SimulatedCluster startSite(String prefix) {
+        return new SimulatedCluster(world, network, prefix, firstSeats.size(), configure).startAll();
+    }
+
+    private static int zoneOf(String machine, Zones zones) {
+        return (Integer.parseInt(machine.substring(1)) - 1) % zones.count();
+    }
+
+    private static World scriptedWorld(long seed) {
+        return new World(seed, Boolean.getBoolean("simulation.log") ? Trace.printingTo(System.out) : Trace.silent());
+    }
+
+    private SimulatedCluster startAll() {
+        nodes.forEach(SimulatedNode::start);
+        awaitReady(nodes);
+        return this;
     }
 
     public World world() {
@@ -125,6 +162,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     private SimulatedNode add(Host host, ClusterSettings settings) {
+        host.setZone(zoneOf(host.name(), network.zones()));
         nodes.add(new SimulatedNode(world, network, host, configure.apply(settings), observers));
         nodes.getLast().disks().forEach(prepareDisk);
         return nodes.getLast();
@@ -145,10 +183,23 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public Twinlog connect(UnaryOperator<Options> adjust) {
+        return adjust.apply(Twinlog.options(firstAddresses())).connect(newProcess());
+    }
+
+    public Twinlog connectFrom(int zone, UnaryOperator<Options> adjust) {
+        SimulatedClient process = newProcess();
+        process.task().host().setZone(zone);
+        return adjust.apply(Twinlog.options(firstAddresses())).connect(process);
+    }
+
+    /** A process on a new host, for a library that makes its own clients. */
+    public SimulatedClient newProcess() {
         clients.add(new SimulatedClient(world, network, network.addHost("c" + (clients.size() + 1)), clientObservers));
-        return adjust.apply(
-                        Twinlog.options(firstSeats.stream().map(Seat::address).toList()))
-                .connect(clients.getLast());
+        return clients.getLast();
+    }
+
+    public List<String> firstAddresses() {
+        return firstSeats.stream().map(Seat::address).toList();
     }
 
     public List<SimulatedClient> clients() {

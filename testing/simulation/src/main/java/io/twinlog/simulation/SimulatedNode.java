@@ -57,8 +57,8 @@ public final class SimulatedNode {
         this.host = host;
         this.settings = settings;
         this.observers = observers;
-        this.logDisk = new Disk(world);
-        this.tableDisk = new Disk(world);
+        this.logDisk = new Disk(world, host + " log disk");
+        this.tableDisk = new Disk(world, host + " table disk");
     }
 
     public String name() {
@@ -167,9 +167,9 @@ public final class SimulatedNode {
         PeerPort peers = new PeerPort(network, task);
         DiskStore logStore = new DiskStore(world, task, logDisk);
         DiskStore tableStore = new DiskStore(world, task, tableDisk);
-        SimulatedWorkers workers = new SimulatedWorkers(task, world.dice(), hasOneThread);
-        Node node =
-                new Node(settings, new Ports(task, world.dice().fork(), peers, logStore, tableStore, heap), workers);
+        SimulatedWorkers workers = new SimulatedWorkers(task, world.diceFor(host + " workers"), hasOneThread);
+        Node node = new Node(
+                settings, new Ports(task, world.diceFor(host + " node"), peers, logStore, tableStore, heap), workers);
         workers.drive(node.workers());
         Life started = new Life(this, task, node, peers);
         life = started;

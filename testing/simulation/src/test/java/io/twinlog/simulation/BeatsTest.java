@@ -68,22 +68,40 @@ class BeatsTest {
     }
 
     @Test
+    void aHeavierOneWaitsHalfAsLong() {
+        arrive(60_000, "memory", () -> ++keys);
+        cluster.runFor(SECOND / 4);
+        var logs = cluster.awaitLeader().node().cluster();
+        long before = logs.lastMemoryIndex();
+
+        cluster.runFor(SECOND / 4);
+
+        assertThat(4 * (logs.lastMemoryIndex() - before)).isBetween(900L, 1500L);
+    }
+
+    @Test
     void anOpenLoadSharesFlushes() {
+        arrive(20_000, "disk", () -> ++keys);
+        cluster.runFor(SECOND / 4);
+        var logs = cluster.awaitLeader().node().cluster();
+        long before = logs.status().disk().lastIndex();
+        slowest = 0;
+        cluster.runFor(SECOND / 2);
+
+        assertThat(logs.status().disk().lastIndex() - before)
+                .as("entries for 10,000 commits")
+                .isLessThan(1500);
+        assertThat(slowest).isLessThan(12 * MILLISECOND);
+    }
+
+    @Test
+    void aLightLoadOfDiskCommitsWaitsForNoBeat() {
         arrive(300, "disk", () -> ++keys);
         cluster.runFor(SECOND);
-        var logs = cluster.awaitLeader().node().cluster();
         slowest = 0;
+        cluster.runFor(3 * SECOND);
 
-        long proposals = Stream.generate(() -> {
-                    cluster.runFor(MILLISECOND);
-                    return logs.status().disk().lastIndex();
-                })
-                .limit(3000)
-                .distinct()
-                .count();
-
-        assertThat(proposals / 3).isBetween(40L, 100L);
-        assertThat(slowest).isLessThan(40 * MILLISECOND);
+        assertThat(slowest).isLessThan(8 * MILLISECOND);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.Lane;
 import io.twinlog.simulation.world.Disk;
+import io.twinlog.simulation.world.Network;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,30 @@ class CatchUpTest {
 
             cluster.awaitReady(cluster.nodes());
             assertThat(cluster.await(count(db, "row 0", MEMORY))).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aCopyThatBeganAtTheLockManagerMovesToAFollower() {
+        try (SimulatedCluster cluster = SimulatedCluster.start(1, 3, CatchUpTest::withTinyWindow)) {
+            Twinlog db = connectAndCreateTables(cluster);
+            SimulatedNode leader = cluster.awaitLeader();
+            List<SimulatedNode> followers = cluster.nodesExcept(List.of(leader));
+            for (int i = 0; i < 3000; i++) {
+                cluster.await(increment(db, "row " + i, MEMORY));
+            }
+            SimulatedNode joiner = followers.getFirst();
+            joiner.kill();
+            cluster.network().cut(joiner.host(), followers.getLast().host());
+            joiner.start();
+            cluster.await("a copy", () -> cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN) > 0);
+            cluster.heal();
+            cluster.network().setWeather(new Network.Weather(SECOND / 500, 0, 0, 0));
+
+            // Each part from the lock manager waits for a commit.
+            assertThat(cluster.world()
+                            .runUntil(() -> cluster.world().trace().count(Coverage.MEMORY_COPY_ENDED) > 0, SECOND))
+                    .isTrue();
         }
     }
 

@@ -77,7 +77,7 @@ class DiskCombinationsTest {
                 1,
                 3,
                 settings -> new NodeSettings(
-                        settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT))) {
+                        settings.withHighestLevel(FeatureLevel.LOWEST_LIVE), EngineSettings.DEFAULT))) {
             cluster.nodes()
                     .forEach(node -> node.setSettings(new NodeSettings(
                             node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), EngineSettings.DEFAULT)));
@@ -99,6 +99,10 @@ class DiskCombinationsTest {
             if (!goesOn() && !absent.isEmpty()) {
                 var _ = cluster.declareLost(
                         those(Comeback.INTACT, Comeback.FLAGGED).getFirst(), absent);
+            }
+
+            if (!goesOn() && !isMostlyCurrent()) {
+                flagExposedCopies();
             }
 
             if (goesOn()) {
@@ -139,6 +143,22 @@ class DiskCombinationsTest {
             those(Comeback.BLANK).forEach(node -> node.disks().forEach(Disk::wipe));
             those(Comeback.INTACT, Comeback.OLD, Comeback.BLANK).forEach(SimulatedNode::start);
             those(Comeback.FLAGGED, Comeback.OLD_AND_FLAGGED).forEach(OldCopies::startRestored);
+        }
+
+        /** Such a cluster needs no word from its operator about the other disks. */
+        private boolean isMostlyCurrent() {
+            List<SimulatedNode> current = those(Comeback.INTACT, Comeback.FLAGGED, Comeback.RUNNING_BEHIND);
+            return current.size() > comebacks.size() / 2;
+        }
+
+        /** Now and then the leader's regular note of what the others hold falls between the last commit and the power cut. */
+        private void flagExposedCopies() {
+            for (SimulatedNode copy : those(Comeback.OLD)) {
+                if (copy.node().cluster().status().waitingFor().contains("knows that it held entry")) {
+                    copy.kill();
+                    OldCopies.startRestored(copy);
+                }
+            }
         }
 
         boolean goesOn() {

@@ -1,6 +1,7 @@
 package io.twinlog.simulation;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
 import static io.twinlog.simulation.Scripts.increment;
@@ -8,13 +9,19 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Steps;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.node.NodeSettings;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
+import io.twinlog.ports.Coverage;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.simulation.checks.Agreement;
 import io.twinlog.simulation.world.Disk;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.Disputes;
+import io.twinlog.transactions.state.TableRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -75,14 +82,51 @@ class DisputeTest extends TamperedCluster {
         assertThat(right.tableDisk().rows().get(Disputes.KEY)).isNotNull();
     }
 
-    @Test
-    @KnownBug(journal = "a-wrong-row-is-served-until-it-is-found", failsWith = "the row that is served")
-    void aWrongDiskRowIsNotServedBeforeAFullComparison() {
-        SimulatedNode wrong = follower();
+    /** No node can know alone that a row is wrong, so it is served until then. */
+    @ParameterizedTest
+    @EnumSource(names = {"FOLLOWER", "LOCK_MANAGER"})
+    void aWrongDiskRowIsServedOnlyUntilTheNextRoutineComparison(Victim who) {
+        cluster.runFor(20 * SECOND);
+        SimulatedNode wrong = choose(who);
         changeLastDiskRow(wrong);
-        restart(wrong);
+        keepWriting();
 
-        assertThat(read(wrong, DISK)).as("the row that is served").isIn(RIGHT, REFUSED);
+        cluster.runFor(62 * SECOND);
+
+        assertThat(status(wrong).divergences()).as("the rebuilds").isOne();
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aCopyOfAWrongDiskIsFoundUnasked() {
+        cluster.runFor(20 * SECOND);
+        SimulatedNode right = copyAWrongDisk();
+
+        cluster.runFor(12 * SECOND);
+
+        expectWait(DISK);
+        trust(right);
+        expectRepair(DISK);
+    }
+
+    @Test
+    void aSoundCopyBecomesAWitnessUnasked() {
+        List<SimulatedNode> followers = seatsExcept(cluster.awaitLeader());
+        followers.forEach(this::replaceDisk);
+        cluster.runFor(12 * SECOND);
+
+        changeLastDiskRow(followers.getLast());
+
+        expectOnlyDiffering(cluster.verify(), followers.getLast());
+    }
+
+    @Test
+    void aCallerDoesNotTakeARoutineComparisonForAFullOne() {
+        cluster.await("one begins", () -> cluster.world().trace().count(Coverage.ROUTINE_COMPARISON_BEGUN) > 0);
+        SimulatedNode wrong = follower();
+        addStrayEntry(wrong, table(MEMORY).indexes().getFirst().id());
+
+        expectOnlyDiffering(cluster.verify(), wrong);
     }
 
     @Test
@@ -219,6 +263,104 @@ class DisputeTest extends TamperedCluster {
         assertThat(status(restored.getFirst()).divergences()).isOne();
     }
 
+    @Test
+    void aCopyFromBeforeTheUpgradeIsNoWitnessOfItsOwn() {
+        startAtLevel6();
+        SimulatedNode right = copyAWrongDisk();
+        finishTheUpgrade();
+
+        assertThat(cluster.verify().outcome()).isEqualTo(Outcome.DIFFERS);
+        expectWaitUntilTrusted(right);
+    }
+
+    @Test
+    void theUpgradeFinishesWhileATableWaits() {
+        startAtLevel6();
+        SimulatedNode right = tieTheDiskTable();
+        finishTheUpgrade();
+        expectWaitUntilTrusted(right);
+    }
+
+    /** A node of 0.5.0 passes over the record, so it has none on its disk after its upgrade. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLockManagerThatMissedTheRecordKeepsTheTableWaiting(boolean reset) {
+        SimulatedNode right = tieTheDiskTable();
+        cluster.runFor(SECOND);
+        SimulatedNode informed = reset ? seatsExcept(replica).getLast() : right;
+        List<SimulatedNode> restarted = reset ? cluster.nodes() : seatsExcept(right);
+        flushTheDiskTables();
+        seatsExcept(informed).forEach(node -> node.tableDisk().tamper(Disputes.KEY, null));
+        if (reset) {
+            restarted.forEach(SimulatedNode::kill);
+            restarted.forEach(SimulatedNode::start);
+            cluster.awaitReady(cluster.nodes());
+            cluster.runFor(5 * SECOND);
+        } else {
+            restarted.forEach(this::restart);
+            restart(right);
+        }
+        assertThat(cluster.awaitLeader()).isNotEqualTo(informed);
+        expectWaitUntilTrusted(right);
+    }
+
+    /** A node of 0.5.0 gets the record with a copy of the tables, and passes over the entry that ends the dispute. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordThatOutlivedItsDisputeGoesByItself(boolean onEverySeat) {
+        flushTheDiskTables();
+        TableRef table = TableRef.of(cluster.await(db.tables().schemaAsync()).table(DISK));
+        List<SimulatedNode> seats = seatsExcept(replica);
+        Disputes ended = new Disputes(List.of(new Disputes.Dispute(
+                table, true, seats.stream().map(SimulatedNode::name).toList())));
+        for (SimulatedNode node : onEverySeat ? seats : seats.subList(0, 1)) {
+            node.tableDisk().tamper(Disputes.KEY, ended.write(new ByteSink()).toByteArray());
+            restart(node);
+        }
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.node().integrity().status().waitingFor().isEmpty());
+    }
+
+    private void startAtLevel6() {
+        cluster.close();
+        startWith(settings -> settings.with(SHORT_DISK_LOG).withHighestLevel(FeatureLevel.LOWEST_LIVE));
+    }
+
+    /** Writes until no restart replays the entries so far. */
+    private void flushTheDiskTables() {
+        cluster.await(db.tables()
+                .createAsync(TableBuilder.diskTable("filler")
+                        .key("id", STRING)
+                        .column("text", STRING)
+                        .build()));
+        for (int i = 0; i < 10; i++) {
+            Steps steps = new Steps();
+            steps.put("filler", with("id", "a").and("text", "x".repeat(50_000)));
+            cluster.await(db.runAsync(steps));
+        }
+    }
+
+    private void expectWaitUntilTrusted(SimulatedNode right) {
+        expectWait(DISK);
+        trust(right);
+        expectRepair(DISK);
+    }
+
+    private void finishTheUpgrade() {
+        for (SimulatedNode node : cluster.nodes()) {
+            node.setSettings(new NodeSettings(
+                    node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST),
+                    node.settings().engine()));
+            restart(node);
+        }
+        cluster.await(
+                "the level rises",
+                () -> cluster.nodes().stream()
+                        .allMatch(node -> node.node().cluster().featureLevel() == FeatureLevel.HIGHEST));
+    }
+
     /** Leaves a wrong seat and its copy against the right seat, which it returns. */
     SimulatedNode copyAWrongDisk() {
         SimulatedNode right = cluster.awaitLeader();
@@ -316,5 +458,17 @@ class DisputeTest extends TamperedCluster {
 
     List<SimulatedNode> seatsExcept(SimulatedNode node) {
         return cluster.nodesExcept(List.of(node, replica));
+    }
+
+    @Test
+    void aComparisonThatMeetsARestartingSeatIsWorthRepeating() {
+        SimulatedNode restarted = follower();
+        restarted.kill();
+        restarted.start();
+
+        VerifyReport report = cluster.verify();
+
+        assertThat(report.outcome()).isEqualTo(Outcome.NOT_COMPARED);
+        assertThat(report.cutShort()).as("worth repeating: %s", report.nodes()).isTrue();
     }
 }

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Steps;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.integrity.VerifyReport.Outcome;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.checks.Agreement;
@@ -142,54 +141,6 @@ class DivergenceTest extends TamperedCluster {
         return () -> Arrays.equals(victim.tableDisk().rows().get(row.getKey()), right);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
-    void aMissedVerdictIsRememberedAtTheOldLevelToo(String how) {
-        cluster.close();
-        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
-        Consumer<SimulatedNode> pause = SimulatedNode::pause;
-        expectRebuildAfter(pause.andThen(this::outvoteAsRelease05), how);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"it is killed", "the lock manager is killed"})
-    void belowLevel5AMissedVerdictOfThisReleaseIsRememberedToo(String how) {
-        cluster.close();
-        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
-        SimulatedNode victim = follower();
-        BooleanSupplier isRight = missAVerdict(victim, this::pauseBeforeItsVerdict, how);
-
-        // A node that has just woken knows nothing yet, and serves no current read before it has caught up.
-        long noted = replica.node().cluster().status().memory().appliedIndex();
-        cluster.await(
-                "it catches up", () -> victim.node().cluster().status().memory().appliedIndex() >= noted);
-
-        // At this level it takes a second comparison.
-        long dueAt = cluster.world().now() + 20 * SECOND;
-        cluster.await("the right row", () -> {
-            assertThat(isRight.getAsBoolean()
-                            || !victim.ready()
-                            || status(victim).waitingFor().contains("withholds table " + DISK))
-                    .as("the wrong row is withheld")
-                    .isTrue();
-            return isRight.getAsBoolean();
-        });
-        assertThat(cluster.world().now()).as("the time of the rebuild").isLessThan(dueAt);
-        cluster.await(
-                "the table is served",
-                () -> victim.ready() && status(victim).waitingFor().isEmpty());
-        assertThat(victim.tableDisk().kept()).hasSize(1);
-    }
-
-    @Test
-    void belowLevel5ADiskWhoseChecksumDiffersIsRebuiltToo() {
-        cluster.close();
-        startWith(settings -> settings.withHighestLevel(FeatureLevel.LOWEST_LIVE));
-        SimulatedNode victim = follower();
-        storeAnotherRowThanTheLogHolds(victim);
-        expectRebuildOf(victim);
-    }
-
     @Test
     void aCopyGivesAWrongDiskRowNoMajority() {
         cluster.close();
@@ -240,12 +191,8 @@ class DivergenceTest extends TamperedCluster {
                 .allMatch(SimulatedNode::ready);
     }
 
-    /** Only at the lower level do the old verdicts take the restored disks first. */
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.HIGHEST})
-    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook(int level) {
-        cluster.close();
-        startWith(settings -> settings.withHighestLevel(level));
+    @Test
+    void aSecondStartAsRestoredGoesOnFromTheDiskThatNoVerdictTook() {
         List<SimulatedNode> restored = restoreAMajorityFromBeforeItsVerdicts();
         restored.forEach(SimulatedNode::kill);
 
@@ -261,11 +208,7 @@ class DivergenceTest extends TamperedCluster {
         for (SimulatedNode victim : restored) {
             Map.Entry<byte[], byte[]> row = lastDiskRow(victim, table(DISK).id());
             victim.tableDisk().tamper(row.getKey(), changed(row.getValue()));
-            if (victim.node().cluster().featureLevel() < FeatureLevel.RELEASE_0_6) {
-                outvoteAsRelease05(victim);
-            } else {
-                expectOnlyDiffering(cluster.verify(), victim);
-            }
+            expectOnlyDiffering(cluster.verify(), victim);
             cluster.runFor(2 * SECOND);
             cluster.awaitReady(cluster.nodes());
             assertThat(victim.tableDisk().kept()).hasSize(1);
@@ -275,15 +218,6 @@ class DivergenceTest extends TamperedCluster {
         restored.forEach(OldCopies::startRestored);
         cluster.runFor(30 * SECOND);
         return restored;
-    }
-
-    /** Below level 5, only a lock manager of that release gives a verdict on a disk. */
-    private void outvoteAsRelease05(SimulatedNode victim) {
-        SimulatedNode.Life judge = cluster.awaitLeader().life();
-        var logs = judge.node().cluster();
-        judge.task()
-                .deliver(() -> logs.noteOutvoted(victim.name(), logs.diskIds().get(victim.name())));
-        cluster.runFor(SECOND);
     }
 
     private void pauseBeforeItsVerdict(SimulatedNode victim) {

@@ -18,6 +18,7 @@ import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.Uplink.Condition;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -177,9 +178,44 @@ class FlowTest {
         assertThat(status().links().delivery()).isEqualTo("direct");
     }
 
-    /** The pause makes the leader patient, and each commit that then waits for a relay must not make it more so. */
+    /** Processors that cannot keep up with a bulk load look like this. */
     @Test
-    void commitsGoOnDirectlyWhenEveryRelayFailsJustAfterAPause() {
+    void aQueueThatHasPassedIsSoonForgotten() {
+        start(Links.DEFAULT);
+        followers.forEach(node -> node.host().downlink().set(Condition.narrow(LOG_BYTES_PER_SECOND / 2)));
+        run(3 * SECOND);
+        assertThat(deliveries).contains("rotating");
+        followers.forEach(node -> node.host().downlink().set(Condition.delayed(0)));
+        run(3 * SECOND);
+
+        run(SECOND);
+
+        assertThat(deliveries).containsExactly("direct");
+    }
+
+    @Test
+    void aLeadersNarrowLinkIsTriedEverMoreSeldom() {
+        start(Links.DEFAULT);
+        leader.host().uplink().set(Condition.narrow(4 * LOG_BYTES_PER_SECOND));
+        List<Integer> pauses = new ArrayList<>();
+        for (int second = 0, lastTry = 0; second < 25; second++) {
+            run(SECOND);
+            if (deliveries.contains("direct")) {
+                pauses.add(second - lastTry);
+                lastTry = second;
+            }
+        }
+        pauses.removeIf(seconds -> seconds < 2);
+
+        assertThat(pauses).hasSizeBetween(2, 3).isSorted().doesNotHaveDuplicates();
+        assertThat(committed).isGreaterThan(990);
+    }
+
+    /** The pause makes the leader patient, and each commit that then waits for a relay must not make it more so. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+    void commitsGoOnDirectlyWhenEveryRelayFailsJustAfterAPause(long order) {
+        seed = order;
         start(Links.DEFAULT.withDelivery("rotating"));
         followers.forEach(SimulatedNode::pause);
         run(350 * MILLISECOND);

@@ -22,7 +22,7 @@ class MirrorRepairTest extends TamperedCluster {
     private static final String RIGHT = "x".repeat(200);
 
     @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_6})
+    @ValueSource(ints = {FeatureLevel.LOWEST_LIVE, FeatureLevel.HIGHEST})
     void aMirrorForgetsTheWrongRowThatItListed(int level) {
         cluster.close();
         startWith(settings -> settings.withHighestLevel(level));

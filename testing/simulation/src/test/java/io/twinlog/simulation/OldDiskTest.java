@@ -9,7 +9,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.ClusterStatus;
@@ -411,9 +410,8 @@ class OldDiskTest {
     }
 
     @Test
-    @KnownBug(journal = "a-replica-misses-a-restore-to-a-lower-level", failsWith = "the replica follows")
     void aReplicaFollowsARestoreToALowerLevel() {
-        cluster = SimulatedCluster.start(1, 1, settings -> atLevel(settings, FeatureLevel.RELEASE_0_6));
+        cluster = SimulatedCluster.start(1, 1, settings -> atLevel(settings, FeatureLevel.LOWEST_LIVE));
         SimulatedNode seat = cluster.awaitLeader();
         Runnable snapshot = OldCopies.take(seat);
         NodeSettings held = seat.settings();
@@ -432,6 +430,7 @@ class OldDiskTest {
         cluster.runFor(30 * SECOND);
 
         assertThat(replica.ready()).as("the replica follows").isTrue();
+        assertThat(replica.node().cluster().featureLevel()).isEqualTo(FeatureLevel.LOWEST_LIVE);
     }
 
     private static NodeSettings atLevel(ClusterSettings settings, int level) {

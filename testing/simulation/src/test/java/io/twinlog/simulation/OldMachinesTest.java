@@ -8,7 +8,6 @@ import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.node.NodeSettings;
@@ -47,31 +46,6 @@ class OldMachinesTest {
                 .isEqualTo(2);
         assertThat(read("a", MEMORY)).isEqualTo(2);
         cluster.awaitReady(cluster.nodes());
-    }
-
-    @Test
-    @KnownBug(journal = "restored-founder-overrules-the-majority", failsWith = "the epochs that are served")
-    void soDoesOneThatHasChangedItsSeatsToo() {
-        SimulatedNode founder = growAndPutTheFounderBack(1);
-        List<SimulatedNode> intact = cluster.nodesExcept(List.of(founder));
-        SimulatedNode joiner = cluster.addJoiner(List.of(founder));
-        List<SimulatedNode> fork = List.of(founder, joiner);
-        cluster.heal();
-        cluster.isolate(intact);
-        OldCopies.startRestored(founder);
-        cluster.awaitReady(List.of(founder));
-        joiner.start();
-        assertThat(cluster.await(cluster.changeSeats(founder, fork)).done()).isTrue();
-
-        cluster.heal();
-        ForksTest.runAndRestartThoseThatExit(cluster, fork);
-
-        assertThat(cluster.nodes().stream()
-                        .filter(SimulatedNode::ready)
-                        .map(node -> node.node().cluster().status().epoch())
-                        .distinct())
-                .as("the epochs that are served")
-                .hasSize(1);
     }
 
     @ParameterizedTest
@@ -392,12 +366,15 @@ class OldMachinesTest {
     @Test
     void aNodeWithAnEmptyDiskCarriesNoConfigFromOneHistoryToTheOther() {
         SimulatedNode founder = growAndPutTheFounderBack(1, 5);
-        OldCopies.startRestored(founder);
-        cluster.awaitReady(List.of(founder));
         SimulatedNode carrier = cluster.nodes().getLast();
         List<SimulatedNode> intact = cluster.nodesExcept(List.of(founder, carrier));
-        // A killed process could leave a beacon in its socket, which would expose the founder too soon.
         carrier.cutPower();
+        // A beacon that waits out the cut would expose the founder too soon, so all such are let go while it is off.
+        cluster.heal();
+        cluster.isolate(List.of(founder));
+        cluster.runFor(2 * SECOND);
+        OldCopies.startRestored(founder);
+        cluster.awaitReady(List.of(founder));
         cluster.runFor(2 * SECOND);
         carrier.disks().forEach(Disk::wipe);
         cluster.heal();

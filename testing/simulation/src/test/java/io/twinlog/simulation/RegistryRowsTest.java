@@ -26,6 +26,7 @@ import io.twinlog.registry.Registry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -205,6 +206,47 @@ class RegistryRowsTest {
                     steps.delete("queues", with("connection", connection));
                     steps.deletePrefix("topics", with("connection", connection));
                 });
+    }
+
+    @Test
+    void aNoticeDisplacesOnlyTheConnectionThatItNamesExactly() {
+        Registry east = open("east", db);
+        List<Registration> devices = IntStream.range(0, 40)
+                .mapToObj(device -> cluster.await(east.admitAsync("device" + device, Arguments.none(), losses::add))
+                        .registration())
+                .toList();
+        List<String> ids = devices.stream().map(Registration::connection).toList();
+        assertThat(ids).doesNotHaveDuplicates();
+        Random random = new Random(1);
+        String letters = "019avwzA:-+";
+        for (int round = 0; round < 300; round++) {
+            String id = ids.get(random.nextInt(ids.size()));
+            int at = random.nextInt(id.length() + 1);
+            String put = String.valueOf(letters.charAt(random.nextInt(letters.length())));
+            String damaged = id.substring(0, at)
+                    + put.repeat(List.of(0, 1, 1, 13).get(random.nextInt(4)))
+                    + id.substring(Math.min(id.length(), at + random.nextInt(2)));
+            if (!ids.contains(damaged)) {
+                leaveNotice(damaged);
+            }
+        }
+        cluster.runFor(SECOND);
+        assertThat(losses).isEmpty();
+
+        ids.forEach(this::leaveNotice);
+        cluster.runFor(SECOND);
+        assertThat(devices).noneMatch(Registration::isLive);
+    }
+
+    private void leaveNotice(String connection) {
+        Steps steps = new Steps();
+        steps.put(
+                "registry_takeovers",
+                with("broker", "east")
+                        .and("slot", 0)
+                        .and("connection", connection)
+                        .and("isQuestion", false));
+        cluster.await(db.runAsync(steps));
     }
 
     private Registry open(String broker, Twinlog client) {

@@ -8,9 +8,9 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.ClusterSettings;
+import io.twinlog.cluster.ClusterStatus;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
@@ -92,7 +92,6 @@ class RemovedSeatsTest {
     }
 
     @Test
-    @KnownBug(journal = "old-seats-after-a-kill", failsWith = "the seats that it names")
     void aLoneNodeNamesNoChangeThatNeverCommitted() {
         try (SimulatedCluster cluster = SimulatedCluster.start(Long.getLong("seed", 1), 3)) {
             List<SimulatedNode> founders = List.copyOf(cluster.nodes());
@@ -111,6 +110,9 @@ class RemovedSeatsTest {
             assertThat(leader.node().cluster().seats())
                     .as("the seats that it names")
                     .isEqualTo(SimulatedCluster.seats(founders));
+            ClusterStatus status = leader.node().cluster().status();
+            assertThat(status.seats()).hasSameSizeAs(founders);
+            assertThat(status.outgoingSeats()).isEmpty();
         }
     }
 

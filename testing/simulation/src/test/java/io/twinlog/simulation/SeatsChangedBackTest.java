@@ -3,10 +3,9 @@ package io.twinlog.simulation;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
-import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.node.NodeSettings;
+import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.FeatureLevel;
 import java.util.List;
@@ -15,18 +14,35 @@ import org.junit.jupiter.api.Test;
 
 /** A seat is added and removed again below the feature level that marks such changes. */
 class SeatsChangedBackTest {
-    private static final Sizes FLUSHING_EACH_ENTRY = new Sizes(1 << 20, 1 << 16, 1 << 20, 1 << 20, 1, 1 << 20);
-
     @AutoClose
     private final SimulatedCluster cluster = SimulatedCluster.start(
             1,
             3,
             node -> new NodeSettings(
-                    node.with(FLUSHING_EACH_ENTRY).withHighestLevel(FeatureLevel.LOWEST_LIVE), EngineSettings.DEFAULT));
+                    node.with(OldFolders.FLUSHING_EACH_ENTRY).withHighestLevel(FeatureLevel.LOWEST_LIVE),
+                    EngineSettings.DEFAULT));
 
     @Test
-    @KnownBug(journal = "seats-that-changed-back-on-0-4", failsWith = "the lost seat has rejoined")
     void aSeatThatMissedTheRemovalRejoinsAfterAnEra() {
+        expectToRejoin(missTheRemovalAndTheMigration());
+    }
+
+    @Test
+    void soDoesOneThatComesWhileThereIsNoLockManager() {
+        SimulatedNode lost = missTheRemovalAndTheMigration();
+        SimulatedNode away = cluster.nodes().getFirst();
+        away.kill();
+        cluster.runFor(5 * SECOND);
+        lost.start();
+        cluster.runFor(10 * SECOND);
+        lost.kill();
+        away.start();
+        cluster.runFor(5 * SECOND);
+
+        expectToRejoin(lost);
+    }
+
+    private SimulatedNode missTheRemovalAndTheMigration() {
         List<SimulatedNode> first = cluster.nodes();
         SimulatedNode lost = first.getLast();
         cluster.addJoiner(first).start();
@@ -38,16 +54,20 @@ class SeatsChangedBackTest {
         cluster.nodes().forEach(SimulatedNode::cutPower);
         cluster.nodes().forEach(OldFolders::age);
         upgradeAndGoOnWithout(lost);
+        return lost;
+    }
 
+    private void expectToRejoin(SimulatedNode lost) {
         lost.start();
         cluster.runFor(30 * SECOND);
 
         assertThat(lost.ready()).as("the lost seat has rejoined").isTrue();
+        assertThat(lost.tableDisk().kept()).hasSize(1);
     }
 
     /** To the seats that are left, this looks just like a change back. */
     @Test
-    void seatsDoNotFollowFoundersThatRanOnFromBeforeTheGrowth() {
+    void aSeatKeepsItsFilesBesideFoundersThatRanOnFromBeforeTheGrowth() {
         List<SimulatedNode> first = cluster.nodes();
         List<SimulatedNode> restored = first.subList(0, 2);
         var _ = Scripts.connectAndCreateTables(cluster);
@@ -76,7 +96,13 @@ class SeatsChangedBackTest {
         intact.forEach(SimulatedNode::start);
         cluster.runFor(30 * SECOND);
 
-        assertThat(intact).noneMatch(SimulatedNode::ready);
+        assertThat(first.getLast().tableDisk().kept())
+                .as("the files of the other history")
+                .hasSize(1);
+        assertThat(first.getLast().ready()).isTrue();
+        Twinlog db = cluster.connect();
+        assertThat(cluster.await(Scripts.count(db, "restored", Scripts.DISK))).isEqualTo(100);
+        assertThat(cluster.verify().outcome()).isEqualTo(VerifyReport.Outcome.SAME);
     }
 
     private void write(String key, int times) {

@@ -7,16 +7,13 @@ import static io.twinlog.simulation.Scripts.count;
 import static io.twinlog.simulation.Scripts.increment;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
@@ -175,36 +172,39 @@ class SecretSnapshotsTest {
     @Test
     void afterAnEraTheyShareOneButAListingTellsTheTablesApart() {
         startAndTakeSnapshots(3);
-        Scan next = listingOfALostTableWhoseIdIsUsedAgain();
+        Scan next = listingOfALostTableWhoseIdIsUsedAgain(() -> {});
         assertThatThrownBy(() -> cluster.await(db.reads().scanAsync(next))).hasMessageContaining("made again");
     }
 
     @Test
-    @KnownBug(journal = "two-histories-share-table-ids", failsWith = "the next page")
-    void soItDoesBelowLevel5() {
+    void soItDoesIfRelease05MadeBoth() {
         takeSnapshots(SimulatedCluster.start(
-                1,
-                3,
-                settings ->
-                        new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_5), EngineSettings.DEFAULT)));
-        Scan next = listingOfALostTableWhoseIdIsUsedAgain();
-        assertThatCode(() -> cluster.await(db.reads().scanAsync(next)))
-                .as("the next page")
-                .hasMessageContaining("made again");
+                1, 3, node -> new NodeSettings(node.with(OldFolders.FLUSHING_EACH_ENTRY), EngineSettings.DEFAULT)));
+        Scan next = listingOfALostTableWhoseIdIsUsedAgain(this::migrateFromRelease05);
+        assertThatThrownBy(() -> cluster.await(db.reads().scanAsync(next))).hasMessageContaining("made again");
     }
 
-    private Scan listingOfALostTableWhoseIdIsUsedAgain() {
+    private void migrateFromRelease05() {
+        cluster.runFor(SECOND);
+        all.forEach(SimulatedNode::kill);
+        restartAll(OldFolders::forgetIdentities);
+        cluster.runFor(10 * SECOND);
+    }
+
+    private Scan listingOfALostTableWhoseIdIsUsedAgain(Runnable afterEachIsMade) {
         beginEra();
         snapshots = all.stream().map(OldCopies::take).toList();
         all.forEach(node -> node.host().jumpWallClock(3_600_000));
         restartAll(SimulatedNode::cutPower);
         int lostId = createAndFill("late");
+        afterEachIsMade.run();
         Scan first = Scan.of("late").limit(1);
         Scan next = cluster.await(db.reads().scanAsync(first)).next(first);
 
         bootFromTheSnapshots();
 
         assertThat(createAndFill("late")).isEqualTo(lostId);
+        afterEachIsMade.run();
         return next;
     }
 

@@ -6,7 +6,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -244,7 +243,6 @@ class SickMachineTest {
 
     /** An examination takes 3.2 s, so it is a late start that can leave the lead there for over five. */
     @Test
-    @KnownBug(journal = "a-rationed-leader-is-examined-late", failsWith = "examinations")
     void suchAMachineIsAlwaysExaminedWithinASecond() {
         for (int round = 0; round < 150; round++, seed++) {
             if (round > 0) {

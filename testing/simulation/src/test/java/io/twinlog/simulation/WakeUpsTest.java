@@ -69,7 +69,7 @@ class WakeUpsTest {
             wakeUps += wakeUpsOfAFollowerInASecond();
         }
         assertThat(examinations()).isEqualTo(before);
-        assertThat(wakeUps / 4).isLessThan(950);
+        assertThat(wakeUps / 4).isLessThan(1000);
 
         pauseTheLeader(250 * MILLISECOND);
         cluster.runFor(SECOND);

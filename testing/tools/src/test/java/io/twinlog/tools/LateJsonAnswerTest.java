@@ -10,18 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twinlog.client.Twinlog;
-import io.twinlog.node.NodeSettings;
-import io.twinlog.node.leader.EngineSettings;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.JsonTransactions;
 import io.twinlog.server.json.Problem;
-import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.schema.WideTables;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -34,10 +31,7 @@ class LateJsonAnswerTest {
             """.getBytes(UTF_8);
 
     @AutoClose
-    private final SimulatedCluster cluster = SimulatedCluster.start(
-            1,
-            3,
-            settings -> new NodeSettings(settings.withHighestLevel(FeatureLevel.RELEASE_0_6), EngineSettings.DEFAULT));
+    private final SimulatedCluster cluster = SimulatedCluster.start(1, 3);
 
     @Test
     void aWriteWhoseRowsCannotBeNamedGetsAnErrorWithItsVersion() {
@@ -67,11 +61,13 @@ class LateJsonAnswerTest {
                 .hasValueSatisfying(row -> assertThat(row.getLong("m")).isEqualTo(2));
     }
 
-    /** Below feature level 6, former definitions do not pass into a new era. */
+    /** Former definitions are kept only up to a size. */
     private void renameAndForget() {
-        cluster.await(cluster.connect().tables().changeAsync("t", TableChange.NONE.rename("n", "m")));
+        Twinlog other = cluster.connect();
+        cluster.await(other.tables().changeAsync("t", TableChange.NONE.rename("n", "m")));
+        WideTables.crowdOutFormerTables(cluster);
         cluster.nodes().forEach(SimulatedNode::kill);
-        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.nodes().forEach(SimulatedNode::start);
         cluster.awaitReady(cluster.nodes());
     }
 }

@@ -8,7 +8,6 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.Seat;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.security.Credential;
 import io.twinlog.server.security.CredentialReader;
@@ -44,7 +43,6 @@ final class Revocations implements SimulatedNode.Observer {
         final Seat self;
         final Set<String> confirmed = new HashSet<>();
         final Map<String, Integer> appliedAtRefresh = new HashMap<>();
-        boolean servedBeforeRecords;
         List<Object> lastChecked = List.of();
 
         NodeProcess(World world, Life life) {
@@ -136,8 +134,6 @@ final class Revocations implements SimulatedNode.Observer {
             return;
         }
         var engine = life.node().engine();
-        process.servedBeforeRecords |=
-                engine.isWhole() && life.node().cluster().featureLevel() < FeatureLevel.RELEASE_0_6;
         Version applied =
                 new Version(engine.epoch(), engine.memory().committed().position());
         List<Object> state = List.of(applied, process.credentials.refreshes(), revocations.size());
@@ -155,7 +151,7 @@ final class Revocations implements SimulatedNode.Observer {
         String fault = "";
         if (process.confirmed.contains(revoked.token)) {
             fault = "after confirming its end";
-        } else if (!process.servedBeforeRecords && !revoked.holders.contains(process.self)) {
+        } else if (!revoked.holders.contains(process.self)) {
             fault = "and was not recorded";
         } else if (applied.compareTo(revoked.version) < 0) {
             onTakenWhileBehind.run();

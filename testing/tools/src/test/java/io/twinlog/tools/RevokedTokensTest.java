@@ -360,14 +360,6 @@ class RevokedTokensTest {
         assertThat(saysReady(node)).isTrue();
     }
 
-    @Test
-    void nothingIsRecordedAtTheLevelOfTheLastRelease() {
-        cluster.close();
-        startAt(FeatureLevel.RELEASE_0_5);
-        assertThat(cluster.await(db.tables().schemaAsync()).find(CredentialHolders.TABLE.name()))
-                .isEmpty();
-    }
-
     private List<String> holders() {
         return cluster.await(db.reads().scanAsync(Scan.of(CredentialHolders.TABLE.name()))).rows().stream()
                 .map(row -> row.getString("name"))
@@ -490,7 +482,7 @@ class RevokedTokensTest {
     }
 
     private boolean saysReady(SimulatedNode node) {
-        return NodeStatus.of(node.node(), new SecurityStatus(null, false, "", Map.of()), held(node).reader)
+        return NodeStatus.of(node.node(), new SecurityStatus(null, false, "", Map.of()), held(node).reader, null)
                 .ready();
     }
 

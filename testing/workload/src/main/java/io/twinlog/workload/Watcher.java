@@ -7,7 +7,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +21,6 @@ final class Watcher {
     private @Nullable Watch watch;
     private Stamp after = Stamp.NONE;
     private Stamp through = Stamp.NONE;
-    /** Whether a reset from now on says that nothing was missed, unless a gap comes first. */
-    private boolean resetIsWhole;
 
     Watcher(Context context, Space space) {
         this.context = context;
@@ -42,7 +39,6 @@ final class Watcher {
                     watch = started;
                     after = Context.stamp(started.start());
                     through = after;
-                    resetIsWhole = space == Space.DISK && client.protocolVersion() >= Wire.RELEASE_0_6_VERSION;
                     early.forEach(this::hear);
                 });
     }
@@ -59,7 +55,7 @@ final class Watcher {
                 through = Context.stamp(batch.through());
             }
             case WatchEvent.Reset reset -> {
-                if (resetIsWhole && through.epoch() < reset.start().epoch()) {
+                if (space == Space.DISK && through.epoch() < reset.start().epoch()) {
                     through = Stamp.epochOnly(through.epoch());
                 }
                 beginAgain(reset.start());

@@ -2,6 +2,7 @@ package io.twinlog.transactions.admission;
 
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.locks.Origin;
 
 /** A session as the loop sees it. Whatever is asked here is done by the session's worker, in order. */
 public interface ClientConnection {
@@ -30,6 +31,64 @@ public interface ClientConnection {
     /** Whether it may end leases that are not its own. */
     boolean isAdmin();
 
+    default Origin origin() {
+        return new Origin(principal(), "", 0);
+    }
+
+    /** Any thread may ask. */
+    default boolean mayRead(String table) {
+        return isAdmin();
+    }
+
     /** Closes it after the replies so far. */
     void close();
+
+    /** Stands in front of a connection while an operator's request is answered. */
+    abstract class Forwarding implements ClientConnection {
+        private final ClientConnection connection;
+
+        protected Forwarding(ClientConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void send(Reply reply) {
+            connection.send(reply);
+        }
+
+        @Override
+        public void bind(SessionBinding binding, Reply.Attached answer) {
+            connection.bind(binding, answer);
+        }
+
+        @Override
+        public boolean congested() {
+            return connection.congested();
+        }
+
+        @Override
+        public String principal() {
+            return connection.principal();
+        }
+
+        @Override
+        public boolean isAdmin() {
+            return connection.isAdmin();
+        }
+
+        @Override
+        public Origin origin() {
+            return connection.origin();
+        }
+
+        @Override
+        public boolean mayRead(String table) {
+            return connection.mayRead(table);
+        }
+
+        @Override
+        public void close() {
+            connection.close();
+        }
+    }
 }

@@ -23,6 +23,9 @@ public final class Credit {
     private long longestWaitNanos;
     private int shortestTimeoutMs = Integer.MAX_VALUE;
 
+    /** Whether the client had no call here at some time in it. */
+    private boolean ranDry;
+
     public Credit(long nowNanos) {
         beganNanos = nowNanos;
     }
@@ -35,26 +38,32 @@ public final class Credit {
 
     /**
      * Ends a turn, whose first call had waited this long. Returns true if the client should now be sent a {@link #grant}.
+     *
+     * @param leavesNone whether the client has no more calls here
      */
-    public boolean endTurn(long waitNanos, long nowNanos) {
+    public boolean endTurn(long waitNanos, boolean leavesNone, long nowNanos) {
+        ranDry |= leavesNone;
         longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
         long targetNanos =
                 TimeUnit.MILLISECONDS.toNanos(Math.clamp(shortestTimeoutMs, LONGEST_TIMEOUT_MS / 4, LONGEST_TIMEOUT_MS))
                         / PARTS_OF_TIMEOUT;
-        boolean queues = longestWaitNanos > targetNanos / 2;
+        boolean nearDeadline =
+                longestWaitNanos > TimeUnit.MILLISECONDS.toNanos(shortestTimeoutMs) / PARTS_OF_TIMEOUT / 2;
+        // The calls of a client that runs dry have waited for a slow pass, and not for each other. Fewer would wait as
+        // long.
+        boolean queues = longestWaitNanos > targetNanos / 2 && (nearDeadline || !ranDry);
         long calls = taken - takenBefore;
         window = queues ? window : Math.max(window, 2 * calls);
         if (nowNanos - beganNanos >= targetNanos) {
             if (queues) {
                 // Less than a turn's worth slows a client whose round trips are long, so only a deadline justifies it.
-                boolean nearDeadline =
-                        longestWaitNanos > TimeUnit.MILLISECONDS.toNanos(shortestTimeoutMs) / PARTS_OF_TIMEOUT / 2;
                 long least = nearDeadline ? LEAST_WINDOW : Math.min(window, FIRST_WINDOW);
                 window = Math.max(least, calls * targetNanos / (nowNanos - beganNanos) + 1);
             }
             beganNanos = nowNanos;
             takenBefore = taken;
             longestWaitNanos = 0;
+            ranDry = leavesNone;
             shortestTimeoutMs = Integer.MAX_VALUE;
         }
         return granted - taken <= window * 2 / 3 || granted - taken > 2 * window;

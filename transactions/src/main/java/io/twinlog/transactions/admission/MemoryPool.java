@@ -15,6 +15,7 @@ public final class MemoryPool {
     private final int grainBits;
 
     private final AtomicLong used = new AtomicLong();
+    private final AtomicLong refusals = new AtomicLong();
     private final Permit beside = new Permit();
 
     public MemoryPool(long capacity) {
@@ -66,6 +67,19 @@ public final class MemoryPool {
         return used.get() > capacity / 2;
     }
 
+    /** Passes on whether a caller has found room, and counts those that have not. */
+    public boolean noteOutcome(boolean foundRoom) {
+        if (!foundRoom) {
+            refusals.incrementAndGet();
+        }
+        return foundRoom;
+    }
+
+    /** It grows while anybody asks for room in vain. */
+    public long refusals() {
+        return refusals.get();
+    }
+
     /** What one caller holds of the pool. */
     public final class Account {
         private final AtomicLong held = new AtomicLong();
@@ -77,7 +91,7 @@ public final class MemoryPool {
         }
 
         public boolean hasRoomFor(long bytes) {
-            return admits(held.get(), bytes, used.get(), capacity);
+            return noteOutcome(admits(held.get(), bytes, used.get(), capacity));
         }
 
         /** Whether the rule would still hold afterwards. So nobody gets over half of the pool in this way. */

@@ -21,13 +21,13 @@ public final class LatencyHistogram {
         }
     }
 
-    void count(long nanos, int answers) {
+    public void count(long nanos, int answers) {
         long micros = nanos / 1_000;
         counts[Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(micros))] += answers;
         sumMicros += micros * answers;
     }
 
-    Totals totals() {
+    public Totals totals() {
         return new Totals(Arrays.stream(counts).boxed().toList(), sumMicros);
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.storage.memory.KeyedHash;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.state.DiskKeys;
+import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.Writes;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,14 +28,19 @@ final class AbsentKeys {
     /** A fetch of one row costs about as much as scanning this many. */
     private static final int ROWS_PER_MISS = 32;
 
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
     private static final int BYTES_PER_ROW = 256;
     private static final int PAGE_ROWS = 1_000;
     private static final int FIRST_WORDS = 1_024;
 
-    // Two keys in a word let one absent key in 3,000 through, and eight let one in 30.
+    // One key in a word lets one absent key in 20,000 through, two let one in 3,000, and eight let one in 30.
     private static final int BEST_KEYS_PER_WORD = 2;
     private static final int MOST_KEYS_PER_WORD_AT_FIRST = 5;
     private static final int MOST_KEYS_PER_WORD = 8;
+
+    /** Each filter of a growing table lets some absent keys through. So they stay sparse while they take less than such a part of the room. */
+    private static final int PART_IF_SPARSE = 8;
+
     private static final int KEYS_PER_WORD_TO_GROW = 4;
 
     /** A table with too many keys is scanned again only after its misses have cost this many times as much. */
@@ -91,7 +97,6 @@ final class AbsentKeys {
 
     private final Safepoint safepoint;
     private final KeyedHash hasher;
-    private final long mostWords;
     /** The filters that are complete. Workers read them, so they change only at a safepoint. */
     private final Int2ObjectHashMap<KeyFilter> complete = new Int2ObjectHashMap<>();
 
@@ -103,21 +108,42 @@ final class AbsentKeys {
     private @Nullable Request request;
     private long notBeforeNanos = Long.MIN_VALUE;
     private long words;
+    private long mostWords;
 
     AbsentKeys(Safepoint safepoint, KeyedHash hasher, long mostBytes) {
         this.safepoint = safepoint;
         this.hasher = hasher;
-        this.mostWords = Math.max(1, mostBytes / Long.BYTES);
+        setMostBytes(mostBytes);
+    }
+
+    long bytes() {
+        return words * Long.BYTES;
+    }
+
+    /** A filter takes long to fill again, so they may stay at up to a quarter more. */
+    void setMostBytes(long bytes) {
+        mostWords = Math.clamp(bytes / Long.BYTES, 1, Integer.MAX_VALUE);
+        if (words > mostWords + mostWords / 4) {
+            byAge.stream().takeWhile(_ -> words > mostWords).forEach(this::drop);
+        }
     }
 
     /** Returns true only if the table has no such row. The caller must be in a batch. */
     boolean rulesOut(int tableId, RowKey key) {
         KeyFilter filter = complete.get(tableId);
-        return filter != null
-                && !filter.mayHold(
-                        key.hash() != RowKey.UNHASHED
-                                ? key.hash()
-                                : hasher.tag(key.array(), key.offset(), key.length()));
+        return filter != null && !filter.mayHold(hashOf(key));
+    }
+
+    /** A key's own hash has 29 bits, so alone it would let through one absent key in 50 once a table has ten million. */
+    private long hashOf(RowKey key) {
+        int own = key.hash() != RowKey.UNHASHED ? key.hash() : hasher.tag(key.array(), key.offset(), key.length());
+        return ((long) LoggedCommit.checksum(key.array(), key.offset(), key.length()) << Integer.SIZE | own) * SPREAD;
+    }
+
+    /** Loads what {@link #follow} will need into the processor's cache. */
+    int touch(int tableId, RowKey key) {
+        KeyFilter filter = complete.get(tableId);
+        return filter == null ? 0 : filter.touch(hashOf(key));
     }
 
     boolean hasFilter(int tableId) {
@@ -149,21 +175,21 @@ final class AbsentKeys {
     }
 
     /** Takes note of a published write. Call this at a safepoint. */
-    void follow(Writes write) {
+    void follow(RowKey key, Writes write) {
         Table table = tables.get(write.tableId());
         KeyFilter filter = table == null ? null : table.filter;
         if (table == null || filter == null) {
             return;
         }
-        if (write.valueLength() == Writes.NONE
-                || filter.add(hasher.tag(write.array(), write.keyOffset(), write.keyLength()))) {
+        if (write.valueLength() == Writes.NONE || filter.add(hashOf(key), !write.replacesDiskRow())) {
             table.load++;
         }
         table.deletes += write.valueLength() == Writes.NONE ? 1 : 0;
         // A table that is being loaded would otherwise be scanned again each time that it outgrew its filter.
         long moreWords = Math.min(3L * filter.wordCount(), mostWords - words);
+        long keysPerWord = words + moreWords <= mostWords / PART_IF_SPARSE ? 1 : KEYS_PER_WORD_TO_GROW;
         if (table.next == null
-                && table.load - 2 * table.deletes > (long) KEYS_PER_WORD_TO_GROW * filter.wordCount()
+                && table.load - 2 * table.deletes > keysPerWord * filter.wordCount()
                 && moreWords >= Math.max(FIRST_WORDS, filter.wordCount() / 2)) {
             words += moreWords;
             table.filter = new KeyFilter((int) moreWords, filter);
@@ -172,6 +198,12 @@ final class AbsentKeys {
         } else if (table.next == null && table.load > (long) MOST_KEYS_PER_WORD * filter.wordCount()) {
             drop(table);
         }
+    }
+
+    /** No worker may read any more. */
+    void close() {
+        complete.clear();
+        clear();
     }
 
     /** Forgets everything, because writes may have been missed. Call this at a safepoint. */
@@ -186,7 +218,10 @@ final class AbsentKeys {
             safepoint.stopWorkers();
             complete.remove(table.id);
         }
-        words -= table.filter == null ? 0 : table.filter.wordCount();
+        if (table.filter != null) {
+            words -= table.filter.wordCount();
+            table.filter.close();
+        }
         table.filter = null;
         table.next = null;
         table.load = 0;
@@ -240,8 +275,8 @@ final class AbsentKeys {
         KeyFilter filter = Objects.requireNonNull(table.filter);
         List<StoredRow> rows = page.page().rows();
         for (StoredRow row : rows) {
-            byte[] key = DiskKeys.keyOf(row.key());
-            filter.add(hasher.tag(key, 0, key.length));
+            RowKey key = new RowKey(DiskKeys.keyOf(row.key()));
+            filter.add(hashOf(key), true);
         }
         long load = table.load += rows.size();
         table.credit -= Math.max(PAGE_ROWS, page.bytes() / BYTES_PER_ROW);

@@ -5,11 +5,13 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.storage.memory.KeyedHash;
 import io.twinlog.storage.memory.MemoryStore;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.TableAccess;
+import io.twinlog.storage.offheap.Touches;
 import io.twinlog.transactions.commit.Safepoint;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.PublishedRows;
@@ -45,8 +47,13 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     private static final long CACHED_AT_ONCE_BYTES = 256 << 10;
 
-    /** The filters of absent keys are on the heap. This much serves ten million keys. */
-    private static final long FILTER_BYTES = 16 << 20;
+    /** The filters of absent keys get half of the budget, or this much. It serves ten million keys. */
+    private static final long LEAST_FILTER_BYTES = 16 << 20;
+
+    /** A commit's rows are published in groups of this many, whose waits for memory overlap. */
+    private static final int ROWS_LOADED_AHEAD = 32;
+
+    private static final int BYTES_WORTH_LOADING_AHEAD = 4 << 10;
 
     /** A refusal costs nearly as much as an answer, so a patient request may wait this long for the disk. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -54,6 +61,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private final MemoryStore store;
     private final PrefixCache prefixes;
     private final AbsentKeys absentKeys;
+    private final CacheFiller filler = new CacheFiller(new ScannedRows());
     private final WritePins holds = new WritePins();
     private final RowsInTransit inTransit = new RowsInTransit();
     private final RowCache cache;
@@ -64,7 +72,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     private static final long SLACK_BYTES = 16 << 20;
 
     private final Safepoint safepoint;
-    private final ByteSink storeKey = new ByteSink();
+    private final long leastFilterBytes;
+    private final RowKey written = new RowKey();
     private final LongAdder misses = new LongAdder();
 
     /** Rows and prefixes on their way into the cache, by their keys. Readers use them meanwhile. */
@@ -85,13 +94,18 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     /** @param cacheBytes shared with the recent writes, which may take up to three quarters of it from the cache */
     public DiskRows(Safepoint safepoint, long hashSeed, long cacheBytes, long maxRecentBytes) {
         this.safepoint = safepoint;
+        this.leastFilterBytes = Math.min(LEAST_FILTER_BYTES, cacheBytes / 4);
         this.store = new MemoryStore(hashSeed);
         this.cache = new RowCache(store, hashSeed, cacheBytes);
         this.prefixes = new PrefixCache(cache);
-        this.absentKeys = new AbsentKeys(safepoint, store.hasher(), Math.min(FILTER_BYTES, cacheBytes / 4));
+        this.absentKeys = new AbsentKeys(safepoint, store.hasher(), filterBytes(cacheBytes));
         this.recent = new RecentWrites(store, maxRecentBytes);
         this.cacheBytes = cacheBytes;
         this.maxRecentBytes = maxRecentBytes;
+    }
+
+    private long filterBytes(long budgetBytes) {
+        return Math.max(leastFilterBytes, budgetBytes / 2);
     }
 
     public RowsInTransit inTransit() {
@@ -133,6 +147,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     public void forgetCached(Safepoint.Stopped stopped) {
         cache.clear();
         absentKeys.clear();
+        filler.clear();
         toCache.clear();
         toCacheBytes = 0;
         cacheByNanos = Long.MAX_VALUE;
@@ -142,6 +157,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     public void restartAt(Safepoint.Stopped stopped, long diskIndex) {
         cache.clear();
         absentKeys.clear();
+        filler.clear();
         recent.restartAt(diskIndex);
         unread.clear();
         published = diskIndex;
@@ -156,22 +172,49 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     @Override
     public void publish(Safepoint.Stopped stopped, long diskIndex, Writes writes) {
         published = diskIndex;
+        Writes ahead = writes.bytesLeft() > BYTES_WORTH_LOADING_AHEAD ? writes.fork() : null;
         int rows = 0;
-        while (writes.next()) {
-            // A longer key is the delete of an index entry that was too long ever to be stored.
-            if (writes.onDisk() && writes.keyLength() <= Limits.KEY_BYTES) {
+        for (int seen = 0; writes.next(); seen++) {
+            if (ahead != null && seen % ROWS_LOADED_AHEAD == 0) {
+                loadAhead(ahead);
+            }
+            if (isOfADiskRow(writes)) {
+                RowKey key = keyOf(writes);
                 if (!unread.skips(writes.tableId(), diskIndex)) {
-                    setStoreKey(storeKey, writes.tableId(), writes.array(), writes.keyOffset(), writes.keyLength());
-                    recent.add(diskIndex, storeKey, writes);
+                    recent.add(diskIndex, key, writes);
                 }
                 // A filter spares a new row the fetch that would have put it in the cache.
                 boolean wanted = ++rows <= ALWAYS_CACHED_ROWS || hasRoomToSpare();
-                cache.update(writes, wanted && absentKeys.hasFilter(writes.tableId()));
+                cache.update(key, writes, wanted && absentKeys.hasFilter(writes.tableId()));
                 prefixes.follow(writes);
-                absentKeys.follow(writes);
+                absentKeys.follow(key, writes);
             }
         }
         shareBudget();
+    }
+
+    /** A longer key is the delete of an index entry that was too long ever to be stored. */
+    private static boolean isOfADiskRow(Writes write) {
+        return write.onDisk() && write.keyLength() <= Limits.KEY_BYTES;
+    }
+
+    /** It is good until the next call. */
+    private RowKey keyOf(Writes write) {
+        int hash = store.hasher().tag(write.array(), write.keyOffset(), write.keyLength());
+        return written.set(write.array(), write.keyOffset(), write.keyLength(), hash);
+    }
+
+    private void loadAhead(Writes ahead) {
+        int touched = 0;
+        for (int seen = 0; seen < ROWS_LOADED_AHEAD && ahead.next(); seen++) {
+            if (isOfADiskRow(ahead)) {
+                RowKey key = keyOf(ahead);
+                cache.willNeed(store.access(), ahead.tableId(), key, false);
+                touched += recent.touch(ahead.tableId(), key.hash()) + absentKeys.touch(ahead.tableId(), key);
+            }
+        }
+        store.prefetch();
+        Touches.keep(touched);
     }
 
     /** Whether the cache may take rows that nobody has asked to read. */
@@ -179,18 +222,19 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return cache.usedBytes() <= cacheBytes / 4;
     }
 
-    /** What the cache and the recent writes have taken from the system. */
+    /** What the cache, the recent writes and the filters have taken from the system. */
     public long reservedBytes() {
-        return store.reservedBytes();
+        return store.reservedBytes() + recent.reservedBytes() + absentKeys.bytes();
     }
 
     /** Changes the room that the cache and the recent writes share. */
     public void setBudget(long bytes) {
         if (bytes != cacheBytes) {
-            if (cache.usedBytes() > Math.max(bytes / 4, bytes - recent.bytes())) {
+            if (cache.usedBytes() > roomForCache(bytes)) {
                 safepoint.stopWorkers();
             }
             cacheBytes = bytes;
+            absentKeys.setMostBytes(filterBytes(bytes));
             recent.setMaxBytes(Math.min(maxRecentBytes, bytes * 3 / 4));
             shareBudget();
             // Compact at once when the budget has fallen. The memory tables can grow faster than one step in each pass
@@ -203,7 +247,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
     }
 
     private void shareBudget() {
-        cache.setBudget(Math.max(cacheBytes / 4, cacheBytes - recent.bytes()));
+        cache.setBudget(roomForCache(cacheBytes));
+    }
+
+    private long roomForCache(long budgetBytes) {
+        return Math.max(budgetBytes / 4, budgetBytes - recent.bytes() - absentKeys.bytes());
     }
 
     /**
@@ -227,7 +275,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 fillCache();
             }
         }
-        if (trim(nowNanos)) {
+        if (recent.hasKeysToOrder()) {
+            safepoint.stopWorkers();
+            recent.orderSome();
+        }
+        if (trim(nowNanos) || recent.hasKeysToOrder()) {
             return 0;
         }
         long next = Math.min(cacheByNanos, recent.bytes() == 0 ? Long.MAX_VALUE : nextTrimNanos);
@@ -257,9 +309,28 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return holds.beginFetch(through, nowNanos);
     }
 
-    /** Goes on filling the filters of absent keys. Returns the nanoseconds until it has more to do. */
-    long fillFilters(long nowNanos, DiskReader reader) {
+    /** Goes on filling the cache, and the filters of absent keys. Returns the nanoseconds until it has more to do. */
+    long scanAhead(long nowNanos, DiskReader reader) {
+        filler.poll(nowNanos, reader);
         return absentKeys.poll(nowNanos, reader, published);
+    }
+
+    private final class ScannedRows implements CacheFiller.Cache {
+        /** The other half is kept for the rows that are really read, in case the table is far larger. */
+        @Override
+        public boolean hasRoom() {
+            return cache.usedBytes() <= cacheBytes / 2;
+        }
+
+        @Override
+        public boolean take(FetchResult page) {
+            if (!isCovered(page)) {
+                return false;
+            }
+            safepoint.stopWorkers();
+            page.page().rows().forEach(row -> cacheRow(row.key(), List.of(row)));
+            return true;
+        }
     }
 
     private void fillCache() {
@@ -281,10 +352,11 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** A row that has been written since its fetch is left out. The cache follows only the writes of rows that it holds. */
     private void cacheRow(byte[] key, List<StoredRow> rows) {
-        if (recent.get(store.access(), new RowKey(key), new ByteSink()) == RowCache.UNKNOWN) {
+        RowKey own = new RowKey(DiskKeys.keyOf(key));
+        if (recent.get(DiskKeys.tableOf(key), own, new ByteSink()) == RowCache.UNKNOWN) {
             cache.offer(
                     DiskKeys.tableOf(key),
-                    new RowKey(DiskKeys.keyOf(key)),
+                    own,
                     rows.isEmpty() ? null : rows.getFirst().value());
         }
     }
@@ -310,15 +382,9 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
         return fetchWaitNanos <= Math.clamp(nanos / 3 * 2, 0, LONGEST_WAIT_NANOS);
     }
 
-    private static void setStoreKey(ByteSink out, int tableId, byte[] key, int offset, int length) {
-        out.truncate(0);
-        DiskKeys.beginRow(out, tableId).writeRaw(key, offset, length);
-    }
-
     /** One thread's way to read the rows. It changes nothing, so any number may read between safepoints with no latches. */
     public final class Reader {
         private final TableAccess access = store.newAccess(TableAccess.Mode.READING);
-        private final ByteSink wantedKey = new ByteSink();
 
         private Reader() {}
 
@@ -359,11 +425,10 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
         private int getUncached(
                 int tableId, RowKey key, @Nullable FetchedRows fetched, List<FetchRequest> missed, ByteSink out) {
-            setStoreKey(wantedKey, tableId, key.array(), key.offset(), key.length());
             int at = out.size();
-            int length = recent.get(access, new RowKey(wantedKey.array(), 0, wantedKey.size()), out);
+            int length = recent.get(tableId, key, out);
             if (length == RowCache.UNKNOWN) {
-                byte[] wanted = wantedKey.toByteArray();
+                byte[] wanted = DiskKeys.row(tableId, key.toByteArray());
                 FetchResult found = usable(fetched == null ? null : fetched.row(wanted), wanted, null);
                 if (found == null) {
                     missed.add(new FetchRequest(wanted, null, 1));
@@ -390,6 +455,7 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 byte[] from,
                 byte @Nullable [] to,
                 boolean descending,
+                @Nullable Sieve sieve,
                 int rows,
                 @Nullable FetchedRows fetched,
                 List<FetchRequest> missed,
@@ -401,8 +467,19 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             }
             byte[] start = DiskKeys.row(tableId, from);
             byte[] end = to == null ? DiskKeys.tableStart(tableId + 1) : DiskKeys.row(tableId, to);
-            FetchRequest first = descending ? new FetchRequest(end, start, rows) : new FetchRequest(start, end, rows);
-            RowChanges.Cursor changes = recent.between(access, start, end, descending);
+            FetchRequest first = new FetchRequest(
+                    descending ? end : start,
+                    descending ? start : end,
+                    rows,
+                    sieve == null ? null : sieve.behind(start.length - from.length));
+            if (!recent.canScan(tableId)) {
+                return _ -> !missed.add(first);
+            }
+            RowChanges.Cursor changes = RowChanges.sift(
+                    recent.between(access, start, end, descending),
+                    first.sieve(),
+                    descending ? start : end,
+                    descending);
             RowChanges.Cursor counted = after -> {
                 RowChanges.Change next = changes.after(after);
                 if (next != null && next.value() == null) {
@@ -440,7 +517,15 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 // Recent deletes can hide whole pages, so each further page is larger.
                 int rows = Math.min(Limits.SCAN_ROWS, Math.max(wanted.rows(), 8) * 4);
                 byte[] last = found.page().rows().getLast().key();
-                wanted = new FetchRequest(Store.descends(first.from(), end) ? last : Keys.successor(last), end, rows);
+                boolean descends = Store.descends(first.from(), end);
+                Sieve sieve = first.sieve();
+                byte[] next = sieve == null ? null : sieve.skipFrom(last, descends);
+                if (next == null) {
+                    next = descends ? last : Keys.successor(last);
+                } else if (Sieve.isPast(next, end, descends)) {
+                    return true;
+                }
+                wanted = new FetchRequest(next, end, rows, sieve);
             }
         }
     }
@@ -466,6 +551,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
             boolean absent = isRow && found.page().rows().isEmpty();
             if (absent) {
                 absentKeys.noteMiss(DiskKeys.tableOf(found.wanted().from()));
+            } else if (isRow) {
+                filler.noteMiss(DiskKeys.tableOf(found.wanted().from()));
             }
             if (isRow ? !(absent && bulk) : PrefixCache.canKeep(found)) {
                 toCache.put(ByteBuffer.wrap(found.wanted().from()), found);
@@ -477,11 +564,19 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
 
     /** Whether the recent writes, laid over this, give the rows as published. */
     public boolean isUsable(FetchResult found) {
+        return isCovered(found)
+                && (found.wanted().to() == null || recent.canScan(found.wanted().tableId()));
+    }
+
+    /** Whether the recent writes have all that this may lack. */
+    private boolean isCovered(FetchResult found) {
         return recent.floor() <= found.oldest() && found.newest() <= published && unread.areAllIn(found);
     }
 
     @Override
     public void close() {
+        absentKeys.close();
+        recent.close();
         store.close();
     }
 }

@@ -49,7 +49,7 @@ public final class Fetcher {
             retries.removeFirst().again.run();
         }
         return Math.min(
-                rows.fillFilters(nowNanos, reader),
+                rows.scanAhead(nowNanos, reader),
                 retries.isEmpty() ? Long.MAX_VALUE : retries.getFirst().atNanos - nowNanos);
     }
 }

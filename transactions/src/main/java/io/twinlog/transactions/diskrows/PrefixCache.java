@@ -40,7 +40,10 @@ final class PrefixCache {
     /** Whether this holds every row of a prefix, and is small enough to keep. */
     static boolean canKeep(FetchResult found) {
         FetchRequest wanted = found.wanted();
-        return isPrefix(wanted.from(), wanted.to()) && !found.page().more() && found.bytes() <= MOST_BYTES;
+        return wanted.sieve() == null
+                && isPrefix(wanted.from(), wanted.to())
+                && !found.page().more()
+                && found.bytes() <= MOST_BYTES;
     }
 
     /** @param rows all that have the prefix, under their keys in the table store */

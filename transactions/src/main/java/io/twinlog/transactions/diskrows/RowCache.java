@@ -102,14 +102,11 @@ final class RowCache {
      *
      * @param adds whether a row that is not cached becomes so
      */
-    void update(Writes write, boolean adds) {
+    void update(RowKey key, Writes write, boolean adds) {
         Table known = tables.get(write.tableId());
         Table table = known == null && adds ? addTable(write.tableId()) : known;
-        if (table != null) {
-            RowKey key = table.rows.hashed(write.array(), write.keyOffset(), write.keyLength());
-            if (remove(table, key) || (adds && write.valueLength() != Writes.NONE)) {
-                put(table, key, write.array(), write.valueOffset(), write.valueLength());
-            }
+        if (table != null && (remove(table, key) || (adds && write.valueLength() != Writes.NONE))) {
+            put(table, key, write.array(), write.valueOffset(), write.valueLength());
         }
     }
 

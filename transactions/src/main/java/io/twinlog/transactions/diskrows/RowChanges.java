@@ -1,5 +1,6 @@
 package io.twinlog.transactions.diskrows;
 
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,6 +25,38 @@ public final class RowChanges {
     }
 
     private RowChanges() {}
+
+    /** Leaves out the changes that the sieve skips, if there is one. Laid over a source, they may leave stale rows that do not match. */
+    static Cursor sift(Cursor changes, @Nullable Sieve sieve, byte[] end, boolean descending) {
+        if (sieve == null) {
+            return changes;
+        }
+        return key -> {
+            byte[] bound = key == null ? null : sieve.skipFrom(key, descending);
+            return bound == null
+                    ? changes.after(key)
+                    : Sieve.isPast(bound, end, descending) ? null : changes.after(bound);
+        };
+    }
+
+    /** Of the rows that one skip passes, only the first is left, whichever of the source's layers have it. So nodes end a page alike. */
+    public static Source sift(Source source, @Nullable Sieve sieve, boolean descending) {
+        if (sieve == null) {
+            return source;
+        }
+        return consumer -> source.scan(new Predicate<>() {
+            private byte @Nullable [] bound;
+
+            @Override
+            public boolean test(StoredRow row) {
+                if (bound != null && Sieve.isSkipped(row.key(), row.key().length, bound, descending)) {
+                    return true;
+                }
+                bound = sieve.skipFrom(row.key(), descending);
+                return consumer.test(row);
+            }
+        });
+    }
 
     /**
      * Scans the source as it would be after the changes.

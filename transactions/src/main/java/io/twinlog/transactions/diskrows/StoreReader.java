@@ -3,6 +3,7 @@ package io.twinlog.transactions.diskrows;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.Store;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.state.DiskState;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -83,7 +85,7 @@ public final class StoreReader implements DiskReader {
         FetchRequest trial() {
             return trialRows(wanted) == wanted.rows()
                     ? wanted
-                    : new FetchRequest(wanted.from(), wanted.to(), TRIAL_ROWS);
+                    : new FetchRequest(wanted.from(), wanted.to(), trialRows(wanted), wanted.sieve());
         }
 
         boolean isAnsweredByTrial(Store.Page page) {
@@ -179,7 +181,9 @@ public final class StoreReader implements DiskReader {
     }
 
     private static int trialRows(FetchRequest wanted) {
-        return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : TRIAL_ROWS;
+        // A sifted scan also lands on about two rows for each that it finds.
+        int trial = wanted.sieve() == null ? TRIAL_ROWS : SHORT_FETCH_ROWS;
+        return wanted.rows() <= SHORT_FETCH_ROWS ? wanted.rows() : trial;
     }
 
     /** Starts the reads that were asked for. While it is not called, no more are begun. */
@@ -273,20 +277,35 @@ public final class StoreReader implements DiskReader {
                 tryShortScan(line.queue.removeFirst(), to);
             } else {
                 Read read = new Read(line, List.of(line.queue.removeFirst()));
-                store.scan(first.from(), to, first.rows(), Limits.SCAN_BYTES, page -> read.end(List.of(page)));
+                scan(first, to, page -> read.end(List.of(page)));
             }
+        }
+    }
+
+    private void scan(FetchRequest wanted, byte[] to, Consumer<Store.Page> done) {
+        Sieve sieve = wanted.sieve();
+        if (sieve == null) {
+            store.scan(wanted.from(), to, wanted.rows(), Limits.SCAN_BYTES, done);
+        } else {
+            store.sift(wanted.from(), to, sieve, wanted.rows(), Limits.SCAN_BYTES, done);
         }
     }
 
     private void tryShortScan(Item item, byte[] to) {
         Read read = new Read(shortFetches, List.of(item));
-        store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), BYTES_PER_READ, page -> {
+        Consumer<Optional<Store.Page>> done = page -> {
             if (page.filter(item::isAnsweredByTrial).isPresent()) {
                 read.end(List.of(page.get()));
             } else if (shortFetches.inFlight.remove(read)) {
                 moveToLongLine(item);
             }
-        });
+        };
+        Sieve sieve = item.wanted.sieve();
+        if (sieve == null) {
+            store.scanBriefly(item.wanted.from(), to, trialRows(item.wanted), BYTES_PER_READ, done);
+        } else {
+            store.siftBriefly(item.wanted.from(), to, sieve, trialRows(item.wanted), BYTES_PER_READ, done);
+        }
     }
 
     private void getRows(Line line) {

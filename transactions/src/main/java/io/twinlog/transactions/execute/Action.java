@@ -25,11 +25,13 @@ interface Action {
 
     static void runAll(Action[] actions, CallFrame frame, Workspace workspace, ByteSink result) {
         for (Action action : actions) {
-            // Most steps are of these two kinds. Naming their classes lets the JIT compiler inline the call.
+            // Most steps are of these three kinds. Naming their classes lets the JIT compiler inline the call.
             if (action instanceof RowAction row) {
                 row.run(frame, workspace, result);
             } else if (action instanceof Branch branch) {
                 branch.run(frame, workspace, result);
+            } else if (action instanceof DeletePrefixAction delete) {
+                delete.run(frame, workspace, result);
             } else {
                 action.run(frame, workspace, result);
             }

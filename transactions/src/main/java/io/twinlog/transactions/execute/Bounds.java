@@ -5,9 +5,12 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The compiled bounds of a scan, each a run of leading columns and empty if not given. */
@@ -29,6 +32,10 @@ record Bounds(
     }
 
     KeyRange range(CallFrame frame) {
+        return range(frame, null);
+    }
+
+    KeyRange range(CallFrame frame, @Nullable Sieve sieve) {
         if (!ordered && prefix.length() == 0) {
             return KeyRange.whole(table, after.length() == 0 ? null : after.bytes(frame));
         }
@@ -42,6 +49,11 @@ record Bounds(
             low = higher(low, start);
             high = lower(high, aboveAllWith(start));
         }
+        byte[] shared = sieve == null ? null : commonStart(sieve, frame);
+        if (shared != null) {
+            low = higher(low, shared);
+            high = lower(high, aboveAllWith(shared));
+        }
         if (after.length() > 0 && descending) {
             high = lower(high, after.bytes(frame));
         } else if (after.length() > 0) {
@@ -50,7 +62,17 @@ record Bounds(
         if (to.length() > 0) {
             high = lower(high, to.bytes(frame));
         }
-        return new KeyRange(low, high, false, null, descending);
+        return new KeyRange(low, high, false, null, descending, sieve);
+    }
+
+    /** As {@link #startOf}, for what all matches begin with. It keeps a scan's lock off the rest of the table. */
+    private byte @Nullable [] commonStart(Sieve sieve, CallFrame frame) {
+        if (sieve.column() != prefix.length()) {
+            return null;
+        }
+        byte[] text = Keys.encode(List.of(Value.of(sieve.matcher().commonStart())));
+        byte[] start = new ByteSink().writeRaw(prefix.bytes(frame)).toByteArrayWith(text);
+        return start.length <= Limits.KEY_BYTES ? start : null;
     }
 
     /** The prefix, and then the text as a whole column. Locks need a lower bound of whole columns. */

@@ -15,6 +15,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.storage.memory.KeyedHash;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.state.MemoryState;
 import java.util.Arrays;
@@ -37,12 +38,14 @@ public final class CallFrame implements Operation {
     /** The keys of one program that can be remembered. */
     static final int MEMOS = 16;
 
-    private static final int NOT_FOUND = -1;
-
     final ByteSink memory;
 
     /** The offset of the literals of the filter that is running. */
     int filterLiteralsAt;
+
+    /** The frame that was loaded last before this one with the same plan. */
+    @Nullable
+    CallFrame earlierOfPlan;
 
     private final CallFrames shared;
     private final @Nullable RowKey[] keys = new RowKey[MEMOS];
@@ -65,6 +68,11 @@ public final class CallFrame implements Operation {
     private long compiledBytes;
     private long allowance;
 
+    /** The argument that this run has found to be an open lease of the caller's, and that lease's number. */
+    private int checkedLeaseAt;
+
+    private long checkedLease;
+
     /** Null except during a run. A look ahead never gets more than its allowance. */
     private @Nullable Workspace runningIn;
 
@@ -85,7 +93,7 @@ public final class CallFrame implements Operation {
         readArguments();
         try {
             Plan found = program.planFor(workspace, this);
-            shared.makeRoomFor(found);
+            earlierOfPlan = shared.link(this, found);
             plan = found;
         } catch (RuntimeException e) {
             problem = e;
@@ -123,8 +131,9 @@ public final class CallFrame implements Operation {
     }
 
     /** Takes over the working memory from the last run or look ahead. */
-    void rewind(Plan loaded, long newAllowance) {
-        forgetRows(loaded.steps());
+    void rewind(long newAllowance) {
+        forgetRows();
+        checkedLeaseAt = NULL;
         memory.truncate(shared.argumentsEnd);
         // The other calls' arguments do not count.
         examinedBytes = argumentBytes - (long) shared.argumentsEnd;
@@ -144,9 +153,7 @@ public final class CallFrame implements Operation {
         if (loaded == null) {
             throw Objects.requireNonNull(problem);
         }
-        rewind(
-                loaded,
-                workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentBytes + workspace.allowance());
+        rewind(workspace.allowance() == Long.MAX_VALUE ? Long.MAX_VALUE : argumentBytes + workspace.allowance());
         builtKeys = earlyKeys;
         shared.keyBytes.truncate(shared.earlyKeysEnd);
         runningIn = workspace;
@@ -190,6 +197,31 @@ public final class CallFrame implements Operation {
         return memo != NO_MEMO && (builtKeys & 1 << memo) != 0 ? keys[memo] : null;
     }
 
+    /**
+     * The key, kept for every run, if that is built already or is one {@linkplain Keys#appendIfUsual usual} argument. Otherwise null.
+     *
+     * @param argument the key's {@link CompiledKey#textArgument}
+     */
+    @Nullable
+    RowKey earlyKey(int memo, int argument, int tag, @Nullable KeyedHash hasher) {
+        if ((earlyKeys & 1 << memo) != 0) {
+            return keys[memo];
+        } else if (argument < 0 || argument >= argumentCount) {
+            return null;
+        }
+        byte[] array = memory.array();
+        int at = shared.arguments[firstArgument + argument];
+        ByteSink built = shared.keyBytes;
+        int start = built.size();
+        if (array[at] != tag || !Keys.appendIfUsual(array, at, built)) {
+            return null;
+        }
+        int hash = hasher == null ? RowKey.UNHASHED : hasher.tag(built.array(), start, built.size() - start);
+        RowKey key = rememberKey(memo, built, start, hash);
+        keepKeys();
+        return key;
+    }
+
     /** The sink to which to append a key. */
     ByteSink keySink(int memo) {
         return memo == NO_MEMO ? new ByteSink() : shared.keyBytes;
@@ -207,21 +239,26 @@ public final class CallFrame implements Operation {
 
     int argument(int index) {
         if (index >= argumentCount) {
-            throw ErrorCode.BAD_REQUEST.failure(
-                    "the program uses argument " + index + " (counting from 0), but " + argumentCount + " were given");
+            throw missingArgument(index);
         }
         return shared.arguments[firstArgument + index];
+    }
+
+    private Failure missingArgument(int index) {
+        return ErrorCode.BAD_REQUEST.failure(
+                "the program uses argument " + index + " (counting from 0), but " + argumentCount + " were given");
     }
 
     /** Notes that a step found the row of this key, with its value at this offset. */
     void found(int step, RowKey rowKey, int valueOffset) {
         shared.rowValues[step] = valueOffset;
+        shared.foundInRun[step] = shared.run;
         shared.rowKeys[step] = rowKey;
         examine(rowKey.length());
     }
 
-    void forgetRows(int steps) {
-        Arrays.fill(shared.rowValues, 0, steps, NOT_FOUND);
+    void forgetRows() {
+        shared.run++;
     }
 
     boolean isFingerprintOf(int argument, ByteSink results) {
@@ -234,7 +271,8 @@ public final class CallFrame implements Operation {
 
     /** Notes how many rows a step found, when later steps cannot refer to those. */
     void foundRows(int step, int count) {
-        shared.rowValues[step] = count == 0 ? NOT_FOUND : count;
+        shared.rowValues[step] = count;
+        shared.foundInRun[step] = count == 0 ? 0 : shared.run;
     }
 
     int countOf(int step) {
@@ -242,7 +280,7 @@ public final class CallFrame implements Operation {
     }
 
     boolean hasFound(int step) {
-        return shared.rowValues[step] != NOT_FOUND;
+        return shared.foundInRun[step] == shared.run;
     }
 
     /** The offset of a column of the row that a step found. */
@@ -251,15 +289,18 @@ public final class CallFrame implements Operation {
             return NULL;
         }
         if (slot < keyColumns) {
-            RowKey key = shared.rowKeys[step];
-            int at = Keys.columnStart(key.array(), key.offset(), slot);
-            examine(at - key.offset());
-            int offset = memory.size();
-            Keys.appendAsValue(key.array(), at, memory);
-            return checked(offset);
+            return keyColumn(shared.rowKeys[step], slot);
         }
         examine(2 * (slot - keyColumns));
         return StoredRow.columnStart(memory.array(), shared.rowValues[step], slot - keyColumns);
+    }
+
+    private int keyColumn(RowKey key, int slot) {
+        int at = Keys.columnStart(key.array(), key.offset(), slot);
+        examine(at - key.offset());
+        int offset = memory.size();
+        Keys.appendAsValue(key.array(), at, memory);
+        return checked(offset);
     }
 
     /** The offset of the first column outside the key of the row that a step found. The others follow it. */
@@ -275,12 +316,18 @@ public final class CallFrame implements Operation {
     long checkedLease(int offset, Workspace workspace) {
         if (tag(offset) == Values.NULL) {
             return 0;
+        } else if (offset == checkedLeaseAt) {
+            return checkedLease;
         }
         if (tag(offset) != Values.BYTES) {
             throw ErrorCode.WRONG_TYPE.failure("a lease is expected, not " + Values.typeName(tag(offset)));
         }
         Version granted = leaseAt(offset);
         LeaseRow.checkOwner(workspace.ownerOfOpenLease(granted.epoch(), granted.position()), principal());
+        if (offset < shared.argumentsEnd && !workspace.keepsWritesPrivate()) {
+            checkedLeaseAt = offset;
+            checkedLease = granted.position();
+        }
         return granted.position();
     }
 
@@ -330,20 +377,24 @@ public final class CallFrame implements Operation {
     void examine(int bytes) {
         examinedBytes += bytes;
         if (workingBytes() > allowance) {
-            Failure.checkLimit(
-                    terms - (keepsRecord() ? KeyedRequests.SPARE_ROWS : 0L),
-                    Limits.CONDITIONS_TESTED,
-                    "conditions tested by a request");
-            Failure.checkLimit(
-                    workingBytes() - (long) Long.BYTES * terms - (keepsRecord() ? KeyedRequests.SPARE_BYTES : 0),
-                    Limits.WORKING_BYTES,
-                    "bytes of arguments, rows, and values computed or compared");
-            if (runningIn == null) {
-                throw Suspended.TOO_LARGE;
-            }
-            runningIn.exceedAllowance();
-            allowance = Limits.WORKING_BYTES;
+            exceedAllowance();
         }
+    }
+
+    private void exceedAllowance() {
+        Failure.checkLimit(
+                terms - (keepsRecord() ? KeyedRequests.SPARE_ROWS : 0L),
+                Limits.CONDITIONS_TESTED,
+                "conditions tested by a request");
+        Failure.checkLimit(
+                workingBytes() - (long) Long.BYTES * terms - (keepsRecord() ? KeyedRequests.SPARE_BYTES : 0),
+                Limits.WORKING_BYTES,
+                "bytes of arguments, rows, and values computed or compared");
+        if (runningIn == null) {
+            throw Suspended.TOO_LARGE;
+        }
+        runningIn.exceedAllowance();
+        allowance = Limits.WORKING_BYTES;
     }
 
     boolean keepsRecord() {

@@ -5,9 +5,7 @@ import io.twinlog.protocol.Fingerprint;
 import io.twinlog.protocol.Values;
 import io.twinlog.storage.memory.RowKey;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames of the calls that one worker loads together, and the memory that they share. Their arguments and keys lie
@@ -37,13 +35,23 @@ public final class CallFrames {
     RowKey[] rowKeys = new RowKey[KEPT_STEPS];
     int[] rowValues = new int[KEPT_STEPS];
 
+    /** A step has found something only if this holds the present {@link #run}, so a new run clears nothing. */
+    long[] foundInRun = new long[KEPT_STEPS];
+
+    long run = 1;
+
     private final CallFrame[] frames;
-    private final Set<Plan> plans = Collections.newSetFromMap(new IdentityHashMap<>(4));
+
+    /** The different plans of the loaded calls, each as the last frame that has it. */
+    private final CallFrame[] lastOfPlans;
+
+    private int planCount;
     private long planBytes;
     private int size;
 
     public CallFrames(int capacity) {
         frames = new CallFrame[capacity];
+        lastOfPlans = new CallFrame[capacity];
         Arrays.setAll(frames, _ -> new CallFrame(this));
         clear();
     }
@@ -77,14 +85,38 @@ public final class CallFrames {
         return added;
     }
 
-    void makeRoomFor(Plan plan) {
-        if (plans.add(plan)) {
-            planBytes += plan.heapBytes();
-            if (plan.steps() > rowValues.length) {
-                rowKeys = new RowKey[plan.steps()];
-                rowValues = new int[plan.steps()];
+    /** Notes a frame's plan, and returns the frame that had it last, if any. */
+    @SuppressWarnings("ReferenceEquality") // A plan is large, and an equal one takes its own room.
+    @Nullable
+    CallFrame link(CallFrame frame, Plan plan) {
+        for (int i = 0; i < planCount; i++) {
+            CallFrame earlier = lastOfPlans[i];
+            if (earlier.plan() == plan) {
+                lastOfPlans[i] = frame;
+                return earlier;
             }
         }
+        lastOfPlans[planCount++] = frame;
+        planBytes += plan.heapBytes();
+        if (plan.steps() > rowValues.length) {
+            resizeSteps(plan.steps());
+        }
+        return null;
+    }
+
+    private void resizeSteps(int steps) {
+        rowKeys = new RowKey[steps];
+        rowValues = new int[steps];
+        foundInRun = new long[steps];
+    }
+
+    int planCount() {
+        return planCount;
+    }
+
+    /** The others with its plan follow by {@link CallFrame#earlierOfPlan}. */
+    CallFrame lastOfPlan(int number) {
+        return lastOfPlans[number];
     }
 
     /** About what the plans of the loaded calls take of the heap. */
@@ -100,14 +132,12 @@ public final class CallFrames {
         }
         if (rowValues.length > KEPT_STEPS || arguments.length > KEPT_ARGUMENTS || dropsKeys) {
             arguments = new int[KEPT_ARGUMENTS];
-            rowKeys = new RowKey[KEPT_STEPS];
-            rowValues = new int[KEPT_STEPS];
+            resizeSteps(KEPT_STEPS);
         }
         keyBytes.clear(KEPT_BYTES);
         memory.clear(KEPT_BYTES);
         memory.writeByte(Values.NULL).writeByte(Values.STRING).writeVarLong(0);
         argumentsEnd = memory.size();
-        plans.clear();
-        planBytes = size = argumentCount = earlyKeysEnd = 0;
+        planBytes = planCount = size = argumentCount = earlyKeysEnd = 0;
     }
 }

@@ -11,9 +11,8 @@ import io.twinlog.protocol.Schema;
  * absent keys, ranges and index reads alike, and the steps have latched or locked whatever it rests on.
  *
  * @param argument the number of the fingerprint among all the program's arguments
- * @param steps how many steps came since the last check
  */
-record CheckAction(int argument, int steps) implements Action {
+record CheckAction(int argument) implements Action {
     private static final Failure CHANGED =
             ErrorCode.CONFLICT.failure("something that the transaction read has changed");
 
@@ -27,16 +26,10 @@ record CheckAction(int argument, int steps) implements Action {
         }
         workspace.spendBytes(result.size());
         result.truncate(0);
-        frame.forgetRows(steps);
+        frame.forgetRows();
     }
 
-    /** A client of protocol version 4 knows no history. */
     private boolean holds(CallFrame frame, Schema schema, ByteSink result) {
-        int size = result.size();
-        if (frame.isFingerprintOf(argument, Fingerprint.addSchema(result, schema))) {
-            return true;
-        }
-        result.truncate(size);
-        return frame.isFingerprintOf(argument, Fingerprint.addSchemaRevision(result, schema));
+        return frame.isFingerprintOf(argument, Fingerprint.addSchema(result, schema));
     }
 }

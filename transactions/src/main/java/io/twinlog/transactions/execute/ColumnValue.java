@@ -7,14 +7,19 @@ import io.twinlog.protocol.Values;
 final class ColumnValue {
     final int slot;
     final Operand operand;
+    final int tag;
+
+    /** The operand's number if it is an argument, as most are, and otherwise -1. */
+    final int argument;
+
     private final Table table;
-    private final int tag;
 
     ColumnValue(Table table, int slot, Operand operand) {
         this.table = table;
         this.slot = slot;
         this.operand = operand;
         this.tag = table.columnAt(slot).type().tag();
+        this.argument = operand instanceof Operand.Argument(int index) ? index : -1;
         if (operand instanceof Operand.Literal literal) {
             checkType(literal.encoded()[0]);
         }
@@ -26,11 +31,13 @@ final class ColumnValue {
 
     /** Returns the offset of a value of the column's type, or of a null where the column allows one. */
     int evaluate(CallFrame frame) {
-        int offset = Operand.valueOf(operand, frame);
+        int offset = argument >= 0 ? frame.argument(argument) : Operand.valueOf(operand, frame);
+        return frame.tag(offset) == tag ? offset : convert(frame, offset);
+    }
+
+    private int convert(CallFrame frame, int offset) {
         int found = frame.tag(offset);
-        if (found == tag) {
-            return offset;
-        } else if (offset == CallFrame.EMPTY && tag == Values.BYTES) {
+        if (offset == CallFrame.EMPTY && tag == Values.BYTES) {
             return frame.addEmptyBytes();
         }
         checkType(found);

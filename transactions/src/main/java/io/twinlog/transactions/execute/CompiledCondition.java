@@ -1,6 +1,7 @@
 package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.TopicMatcher;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.program.Condition;
 import java.util.Arrays;
@@ -37,7 +38,48 @@ sealed interface CompiledCondition {
                 case GT -> order > 0;
                 case GE -> order >= 0;
                 case STARTS_WITH -> startsWith(frame.memory.array(), a, b);
+                case MATCHES_FILTER, MATCHES_TOPIC -> throw new IllegalStateException("it is compiled to a match");
             };
+        }
+    }
+
+    /** @param isFixed the pattern is the same for each row of a scan, which checks it once */
+    record Match(Operand text, Operand pattern, boolean isFilter, boolean isFixed) implements CompiledCondition {
+        /** The matcher is good until the frame's memory next changes. */
+        TopicMatcher checkedMatcher(CallFrame frame) {
+            return matcher(frame, true);
+        }
+
+        private TopicMatcher matcher(CallFrame frame, boolean checks) {
+            int at = Operand.valueOf(pattern, frame);
+            byte[] array = frame.memory.array();
+            requireString(array[at]);
+            int start = Values.contentStart(array, at);
+            int end = Values.end(array, at);
+            // A filter is read only as far as the text goes, but a + passes over a whole level of a topic.
+            frame.examine(checks || !isFilter ? end - start : 0);
+            TopicMatcher matcher = TopicMatcher.of(isFilter, array, start, end);
+            return checks ? matcher.check() : matcher;
+        }
+
+        private boolean holds(CallFrame frame) {
+            int at = Operand.valueOf(text, frame);
+            TopicMatcher matcher = matcher(frame, !isFixed);
+            byte[] array = frame.memory.array();
+            if (array[at] == Values.NULL) {
+                return false;
+            }
+            requireString(array[at]);
+            int start = Values.contentStart(array, at);
+            int end = Values.end(array, at);
+            frame.examine(end - start);
+            return matcher.matches(array, start, end);
+        }
+
+        private static void requireString(int tag) {
+            if (tag != Values.STRING) {
+                throw ErrorCode.WRONG_TYPE.failure("topics and topic filters are strings, not " + Values.typeName(tag));
+            }
         }
     }
 
@@ -48,6 +90,8 @@ sealed interface CompiledCondition {
             return frame.hasFound(found.step);
         } else if (check instanceof Compare compare) {
             return compare.holds(frame);
+        } else if (check instanceof Match match) {
+            return match.holds(frame);
         }
         return check instanceof Not not ? !holds(not.inner, frame) : ((ShortCircuit) check).holds(frame);
     }

@@ -27,6 +27,13 @@ record CompiledKey(ColumnValue[] columns, @Nullable KeyedHash hasher, boolean ha
         return Arrays.stream(columns).allMatch(column -> column.operand.isKnownEarly());
     }
 
+    /** The number of the argument that is its only column, if that holds text or bytes, and otherwise -1. */
+    int textArgument() {
+        return columns.length == 1 && (columns[0].tag == Values.STRING || columns[0].tag == Values.BYTES)
+                ? columns[0].argument
+                : -1;
+    }
+
     /** The key is good until the next run. */
     RowKey build(CallFrame frame) {
         RowKey known = frame.recallKey(memo);

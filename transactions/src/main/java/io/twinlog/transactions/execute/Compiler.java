@@ -1,6 +1,5 @@
 package io.twinlog.transactions.execute;
 
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
@@ -70,6 +69,8 @@ final class Compiler {
     private @Nullable Table filtered;
 
     private final ByteSink filterLiterals = new ByteSink(0);
+    private final List<CompiledCondition.Match> fixedMatches = new ArrayList<>();
+    private int rowColumns;
     private int terms;
     private int mostSteps;
     private long schemaBytes;
@@ -124,7 +125,7 @@ final class Compiler {
                     rowTables.size(),
                     "the steps before it use argument " + highestArgument + ", which they were not given");
         }
-        Action action = new CheckAction(firstArgument + check.arguments(), rowTables.size());
+        Action action = new CheckAction(firstArgument + check.arguments());
         rowTables.clear();
         counting.clear();
         checks++;
@@ -211,6 +212,12 @@ final class Compiler {
                 || Redaction.isNeededFor(table)
                 || (step.writes()
                         && !(RowAction.replaces(operation) && indexesOf(table).isEmpty()));
+        boolean isPlain = added == null
+                && expect == null
+                && !Redaction.isNeededFor(table)
+                && (!step.writes()
+                        || ((operation == Step.RowOperation.PUT || operation == Step.RowOperation.DELETE)
+                                && indexesOf(table).isEmpty()));
         return new RowAction(
                 number,
                 operation,
@@ -223,6 +230,7 @@ final class Compiler {
                 newRow,
                 expect,
                 step.quiet(),
+                isPlain,
                 use);
     }
 
@@ -293,9 +301,6 @@ final class Compiler {
     }
 
     private ScanAction scan(int number, Step.Scan step) {
-        if (!step.selection().equals(Step.Selection.NONE)) {
-            requireLevel5();
-        }
         counting.set(number);
         Table table = schema.table(step.table());
         Index index = step.index() == null ? null : SchemaChanges.index(table, step.index());
@@ -315,7 +320,7 @@ final class Compiler {
                 leading(table, order, step.from(), step.prefix()),
                 leading(table, order, step.to(), step.prefix()),
                 after,
-                startsWith(number, step, table, order),
+                startsWith(number, step.selection().startsWith(), step.prefix(), table, order),
                 step.selection().descending());
         CompiledKey start =
                 bounds.after().length() > 0 ? after : bounds.from().length() > 0 ? bounds.from() : bounds.prefix();
@@ -332,18 +337,27 @@ final class Compiler {
                 scanned,
                 indexed,
                 bounds,
-                filter(number, step.selection().where(), table),
+                filter(
+                        number,
+                        step.selection().where(),
+                        table,
+                        order,
+                        bounds.prefix().length()),
+                ChosenColumns.of(table, step.selection().columns()),
                 Math.min(step.limit(), Limits.SCAN_ROWS),
                 step.quiet());
     }
 
-    private @Nullable ColumnValue startsWith(int number, Step.Scan step, Table table, List<String> order) {
-        Map<String, Expression> given = step.selection().startsWith();
+    private @Nullable ColumnValue startsWith(
+            int number,
+            Map<String, Expression> given,
+            Map<String, Expression> prefix,
+            Table table,
+            List<String> order) {
         if (given.isEmpty()) {
             return null;
         }
-        String next =
-                order.stream().dropWhile(step.prefix()::containsKey).findFirst().orElse("");
+        String next = order.stream().dropWhile(prefix::containsKey).findFirst().orElse("");
         if (given.size() > 1 || !given.containsKey(next)) {
             throw bad(
                     number,
@@ -358,13 +372,15 @@ final class Compiler {
         return required(table, next, given, "a bound");
     }
 
-    private @Nullable RowFilter filter(int number, @Nullable Condition where, Table table) {
+    private @Nullable RowFilter filter(
+            int number, @Nullable Condition where, Table table, List<String> order, int firstFree) {
         if (where == null) {
             return null;
         }
         filtered = table;
         terms = 0;
         filterLiterals.truncate(0);
+        fixedMatches.clear();
         CompiledCondition check = check(where);
         filtered = null;
         return new RowFilter(
@@ -372,15 +388,9 @@ final class Compiler {
                 check,
                 terms,
                 filterLiterals.toByteArray(),
+                TopicTerms.of(check, List.copyOf(fixedMatches), number, table, order, firstFree),
                 AddedColumns.of(table),
                 KeyedRequests.isTable(table.name()) ? table : null);
-    }
-
-    /** A node of 0.5.0 could neither run such a call after a failover, nor fetch its rows. */
-    private void requireLevel5() {
-        if (!state.hasReached(FeatureLevel.RELEASE_0_6)) {
-            throw ErrorCode.INCOMPATIBLE.failure(Step.Selection.NEEDS_LEVEL);
-        }
     }
 
     private static void checkReady(Table table, Index index) {
@@ -398,8 +408,14 @@ final class Compiler {
         if (prefix.length() > 0) {
             hint(number, TableRef.of(table), prefix, false, null);
         }
+        ColumnValue start = startsWith(
+                number,
+                step.startsWith(),
+                step.prefix(),
+                table,
+                table.definition().key());
         Bounds bounds = new Bounds(
-                table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS, null, false);
+                table, table.definition().ordered(), prefix, NO_COLUMNS, NO_COLUMNS, NO_COLUMNS, start, false);
         counting.set(number);
         return new DeletePrefixAction(number, TableRef.of(table), indexesOf(table), bounds, step.quiet());
     }
@@ -495,10 +511,10 @@ final class Compiler {
                             rowTables.size() - 1,
                             "only a filter has a row of its own; name the step that found " + name);
                 }
+                rowColumns++;
                 yield new Operand.ColumnOf(rowTables.size() - 1, filtered.slotOf(name), filtered.keyColumns(), false);
             }
             case Expression.CountOf(Condition.Found rows) -> {
-                requireLevel5();
                 if (!counting.get(earlier(rows.step()))) {
                     throw bad(rows.step(), "it is no count, scan or delete by prefix, so it has no count");
                 }
@@ -518,10 +534,8 @@ final class Compiler {
         terms++;
         return switch (condition) {
             case Condition.Found found -> new CompiledCondition.Found(earlier(found.step()));
+            case Condition.Compare compare when compare.relation().isOnTopics() -> match(compare);
             case Condition.Compare compare -> {
-                if (compare.relation() == Condition.Relation.STARTS_WITH) {
-                    requireLevel5();
-                }
                 yield new CompiledCondition.Compare(
                         operand(compare.left()), compare.relation(), operand(compare.right()));
             }
@@ -529,6 +543,21 @@ final class Compiler {
             case Condition.All all -> new CompiledCondition.ShortCircuit(checks(all.conditions()), false);
             case Condition.Any any -> new CompiledCondition.ShortCircuit(checks(any.conditions()), true);
         };
+    }
+
+    private CompiledCondition match(Condition.Compare compare) {
+        Operand text = operand(compare.left());
+        int before = rowColumns;
+        Operand pattern = operand(compare.right());
+        CompiledCondition.Match match = new CompiledCondition.Match(
+                text,
+                pattern,
+                compare.relation() == Condition.Relation.MATCHES_FILTER,
+                filtered != null && rowColumns == before);
+        if (match.isFixed()) {
+            fixedMatches.add(match);
+        }
+        return match;
     }
 
     private CompiledCondition[] checks(List<Condition> conditions) {

@@ -26,7 +26,7 @@ record DeletePrefixAction(int step, TableRef rows, IndexMaintainer indexes, Boun
     private int deleteInMemory(CallFrame frame, Workspace workspace) {
         KeyList keys = workspace.foundKeys;
         keys.clear();
-        boolean isGroup = !bounds.ordered() && bounds.prefix().length() > 0;
+        boolean isGroup = !bounds.ordered() && bounds.prefix().length() > 0 && bounds.startsWith() == null;
         if (!isGroup || !workspace.findGroup(rows, bounds.prefix().build(frame))) {
             workspace.visit(rows, bounds.range(frame), FIRST_FETCH_ROWS, true, (row, keyLength, _) -> {
                 keys.add(row, 0, keyLength);

@@ -62,19 +62,21 @@ public final class LeaseOperations {
     /**
      * Deletes those of these rows that still belong to their closed leases: a reconnect may have taken some over.
      *
+     * @param justListed nothing has been written since, so they need not be read first
      * @param locked gets the rows that were passed over for their locks; null to wait for those instead
      */
-    public static Operation deleteRows(List<LeasedRow> rows, @Nullable List<LeasedRow> locked) {
+    public static Operation deleteRows(List<LeasedRow> rows, boolean justListed, @Nullable List<LeasedRow> locked) {
         Map<Integer, List<LeasedRow>> byTable = rows.stream().collect(Collectors.groupingBy(row -> row.table.id()));
         return (workspace, _) -> {
             if (locked != null) {
                 locked.clear();
             }
-            byTable.values().forEach(ofTable -> deleteRows(workspace, ofTable, locked));
+            byTable.values().forEach(ofTable -> deleteRows(workspace, ofTable, justListed, locked));
         };
     }
 
-    private static void deleteRows(Workspace workspace, List<LeasedRow> ofTable, @Nullable List<LeasedRow> locked) {
+    private static void deleteRows(
+            Workspace workspace, List<LeasedRow> ofTable, boolean justListed, @Nullable List<LeasedRow> locked) {
         Table found = ofTable.getFirst().table;
         Table table = workspace.schema().find(found.name()).orElse(null);
         if (table == null || table.id() != found.id()) {
@@ -96,14 +98,19 @@ public final class LeaseOperations {
                 locked.add(row);
                 continue;
             }
-            value.clear();
-            if (workspace.get(rows, key, true, value) != Writes.NONE
-                    && new ByteSource(value.array()).readVarLong() == row.lease) {
+            if (justListed || isUnder(row.lease, workspace, rows, key)) {
                 value.clear();
-                workspace.write(rows, key, null, value);
-                indexes.update(workspace, key, value.array(), 0, value.size(), null);
+                int length = workspace.write(rows, key, null, indexes.isEmpty() ? null : value);
+                indexes.update(workspace, key, value.array(), 0, length, null);
             }
         }
+    }
+
+    private static boolean isUnder(long lease, Workspace workspace, TableRef rows, RowKey key) {
+        ByteSink value = workspace.foundRow;
+        value.clear();
+        return workspace.get(rows, key, true, value) != Writes.NONE
+                && new ByteSource(value.array()).readVarLong() == lease;
     }
 
     public static Operation remove(List<Long> numbers) {

@@ -3,17 +3,22 @@ package io.twinlog.transactions.execute;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.diskrows.RowChanges;
+import io.twinlog.transactions.locks.Chain;
 import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.locks.Span;
+import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.TableRef;
@@ -28,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Strict two-phase locking, for interactive, disk and mixed transactions. Writes stay private until the commit.
@@ -49,6 +55,8 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** A run may need one lock many times. The repeats are looked for only once its needs take this much. */
     private static final int UNSIFTED_BYTES = 512 << 10;
 
+    private static final byte[] UNKNOWN_ROW = {};
+
     private final ArrayList<LockTable.Need> needs = new ArrayList<>();
     private long neededBytes;
     private long siftAtBytes;
@@ -57,6 +65,9 @@ public final class LockingWorkspace extends WritingWorkspace {
     private final Map<TableRef, NavigableMap<byte[], Pending>> pending = new LinkedHashMap<>();
     private final ArrayList<Overwritten> undoOfRun = new ArrayList<>();
     private @Nullable SchemaChange schemaChange;
+    private @Nullable ChainView chain;
+    private boolean usesMemory;
+    private List<AuditNote> notes = List.of();
     /** The lease that this run last found open, and has locked, and whose it is. */
     private long openLease;
 
@@ -94,20 +105,78 @@ public final class LockingWorkspace extends WritingWorkspace {
 
     /** Takes the locks that the last run needs. See {@link LockTable#acquire}. */
     public @Nullable LockOwner takeLocks(LockTable locks, LockOwner owner, long nowNanos, long deadlineNanos) {
+        return taking(owner, () -> locks.acquire(owner, needs, nowNanos, deadlineNanos));
+    }
+
+    /**
+     * The same for a run that goes on to the disk log. See {@link LockTable#acquireForDisk}.
+     *
+     * @param passesOn whether later writers may take its locks before it is published
+     */
+    public @Nullable LockOwner takeLocksForDisk(
+            LockTable locks, LockOwner owner, long seenThrough, boolean passesOn, long nowNanos, long deadlineNanos) {
+        Chain.Writes writes = passesOn ? new PassedWrites() : null;
+        return taking(owner, () -> locks.acquireForDisk(owner, needs, seenThrough, writes, nowNanos, deadlineNanos));
+    }
+
+    private @Nullable LockOwner taking(LockOwner owner, Supplier<@Nullable LockOwner> acquire) {
         try {
             if (keepsRecord) {
                 owner.allowForRecord();
             }
-            return locks.acquire(owner, needs, nowNanos, deadlineNanos);
+            return acquire.get();
         } finally {
             locksSearched = owner.searched();
             forgetNeeds();
         }
     }
 
+    private final class PassedWrites implements Chain.Writes {
+        /** The record of a keyed request lacks its version until it is published. */
+        @Override
+        public boolean passesOn(int tableId) {
+            Table table = schema().withId(tableId);
+            return table == null || !KeyedRequests.isTable(table.name());
+        }
+
+        @Override
+        public Chain.@Nullable Write to(int tableId, byte[] key) {
+            for (Map.Entry<TableRef, NavigableMap<byte[], Pending>> own : pending.entrySet()) {
+                Pending write = own.getKey().id() == tableId ? own.getValue().get(key) : null;
+                if (write != null) {
+                    return new Chain.Write(write.value);
+                }
+            }
+            return null;
+        }
+    }
+
+    /** Lets its runs see the commits that are on their way. */
+    public void lookThrough(@Nullable ChainView view) {
+        chain = view;
+    }
+
+    /** A run that has failed on unpublished rows counts as one that wrote nothing, and keeps the locks that it needs. */
+    @Override
+    @Nullable
+    Failure onFailure(Failure failure, ByteSink result) {
+        if (chain == null || !chain.sawACommit() || !missed().isEmpty()) {
+            return failure;
+        } else if (chain.keep(failure)) {
+            undoWrites();
+            result.clear();
+        } else {
+            stopFor(Obstacle.NEEDS_LOCKS);
+        }
+        return null;
+    }
+
     @Override
     void begin() {
         super.begin();
+        if (chain != null) {
+            chain.begin();
+        }
         needs.clear();
         neededBytes = 0;
         siftAtBytes = UNSIFTED_BYTES;
@@ -148,6 +217,11 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** The writes of an interactive transaction's earlier parts stay. */
     @Override
     public void discard() {
+        undoWrites();
+        forgetNeeds();
+    }
+
+    private void undoWrites() {
         while (!undoOfRun.isEmpty()) {
             Overwritten last = undoOfRun.removeLast();
             last.rows.compute(last.key, (_, _) -> last.earlier);
@@ -159,7 +233,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         growthByTable.clear();
         growthByTable.putAll(earlierGrowthByTable);
         schemaChange = null;
-        forgetNeeds();
+        notes = List.of();
         undoOfRun.trimToSize();
     }
 
@@ -182,10 +256,20 @@ public final class LockingWorkspace extends WritingWorkspace {
     }
 
     private void lock(TableRef table, Span span, boolean exclusive) {
+        usesMemory |= !table.onDisk();
+        var _ = need(new LockTable.Need(table.id(), span, exclusive));
+    }
+
+    /** Returns what a commit that is on its way has written to the row, if the run can see that. */
+    private Chain.@Nullable Write lockRow(TableRef table, byte[] key, boolean exclusive) {
+        usesMemory |= !table.onDisk();
+        return need(new LockTable.Need(table.id(), Span.prefix(key), exclusive, true));
+    }
+
+    private Chain.@Nullable Write need(LockTable.Need need) {
         if (isStepUnlocked) {
-            return;
+            return null;
         }
-        LockTable.Need need = new LockTable.Need(table.id(), span, exclusive);
         needs.add(need);
         neededBytes += bytesOf(need);
         if (neededBytes > siftAtBytes) {
@@ -195,6 +279,7 @@ public final class LockingWorkspace extends WritingWorkspace {
             siftAtBytes = neededBytes + Math.max(UNSIFTED_BYTES, neededBytes / 2);
             checkSize(neededBytes, Limits.LOCK_BYTES_PER_TRANSACTION, "bytes of locks in a transaction");
         }
+        return chain == null ? null : chain.look(need);
     }
 
     private static long bytesOf(LockTable.Need need) {
@@ -209,17 +294,23 @@ public final class LockingWorkspace extends WritingWorkspace {
     @Override
     int get(TableRef table, RowKey key, boolean forWrite, @Nullable ByteSink out) {
         byte[] exactKey = key.toByteArray();
-        lock(table, Span.prefix(exactKey), forWrite);
+        Chain.Write passed = lockRow(table, exactKey, forWrite);
         NavigableMap<byte[], Pending> written = pending.get(table);
         Pending own = written == null ? null : written.get(exactKey);
-        if (own == null) {
+        byte[] value;
+        if (own != null) {
+            value = own.value;
+        } else if (passed != null) {
+            tables.quarantine().check(table);
+            value = passed.value();
+        } else {
             return super.get(table, key, forWrite, out);
         }
-        if (own.value != null && out != null) {
-            out.writeRaw(own.value);
+        if (value != null && out != null) {
+            out.writeRaw(value);
         }
-        countRead(lengthOf(own.value));
-        return lengthOf(own.value);
+        countRead(lengthOf(value));
+        return lengthOf(value);
     }
 
     /** The lock covers only what was seen. */
@@ -300,7 +391,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     @Override
     void overwrite(TableRef table, byte[] key, byte @Nullable [] value, byte[] old) {
         if (table.onDisk()) {
-            lock(table, Span.prefix(key), true);
+            var _ = lockRow(table, key, true);
             keep(table, key, value, old);
         } else if (table.equals(TableRef.NOTES)) {
             // An expiry's note exists, keeps its size and is never read. A lock would make all disk tables take turns.
@@ -313,6 +404,14 @@ public final class LockingWorkspace extends WritingWorkspace {
     /** For a disk row that another lock of this transaction protects, and that no watcher sees. */
     void putUnlocked(TableRef table, byte[] key, byte[] value) {
         keep(table, key, value, value);
+    }
+
+    /** For a standby, which has no other writer and no watcher. Its primary has held the write to the limits. */
+    void repeat(TableRef table, byte[] key, byte @Nullable [] value) {
+        pendingIn(table).put(key, new Pending(value, UNKNOWN_ROW));
+        writeCount++;
+        writeBytes += key.length + (value == null ? 0 : value.length);
+        checkSize(writeBytes, Long.MAX_VALUE, "bytes");
     }
 
     private void keep(TableRef table, byte[] key, byte @Nullable [] value, byte @Nullable [] old) {
@@ -361,13 +460,31 @@ public final class LockingWorkspace extends WritingWorkspace {
         return schemaChange;
     }
 
+    /** Commits nothing but notes for the audit trail. */
+    public static Operation noting(List<AuditNote> notes) {
+        return (workspace, _) -> workspace.withLocks().note(notes);
+    }
+
+    void note(List<AuditNote> all) {
+        notes = all;
+    }
+
+    public List<AuditNote> notes() {
+        return notes;
+    }
+
+    /** Whether any run has read or written a memory table. */
+    public boolean usesMemory() {
+        return usesMemory;
+    }
+
     public boolean commitsOnDisk() {
         for (Map.Entry<TableRef, NavigableMap<byte[], Pending>> own : pending.entrySet()) {
             if (own.getKey().onDisk() && !own.getValue().isEmpty()) {
                 return true;
             }
         }
-        return schemaChange != null;
+        return schemaChange != null || !notes.isEmpty();
     }
 
     /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */

@@ -8,6 +8,8 @@ import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -36,8 +38,14 @@ public final class Lookahead {
         // Loading ahead pays only when the cache misses of several calls can overlap.
         if (frames.size() > 1 && !broken) {
             try {
-                noteAll(frames, false);
-                noteAll(frames, true);
+                for (int i = 0; i < frames.planCount(); i++) {
+                    noteEarly(frames, frames.lastOfPlan(i));
+                }
+                prefetch();
+                for (int i = 0; i < frames.planCount(); i++) {
+                    noteDependent(frames, frames.lastOfPlan(i));
+                }
+                prefetch();
             } catch (RuntimeException bug) {
                 LOG.error("Loading rows ahead failed unexpectedly, so this worker goes on without it", bug);
                 broken = true;
@@ -47,30 +55,70 @@ public final class Lookahead {
         }
     }
 
-    private void noteAll(CallFrames frames, boolean dependent) {
-        for (int i = 0; i < frames.size() && frames.keyBytes.size() < ALLOWANCE; i++) {
-            CallFrame frame = frames.get(i);
-            Plan plan = frame.plan();
-            try {
-                if (plan != null && !dependent) {
-                    frame.rewind(plan, ALLOWANCE);
-                    note(plan.hints().early(), frame);
-                    frame.keepKeys();
-                } else if (plan != null && plan.hints().sources().length > 0 && findSources(plan, frame)) {
-                    note(plan.hints().dependent(), frame);
-                }
-            } catch (Failure | Suspended _) {
-                // The key cannot be built. The real run reports that, if it reaches this step.
-            }
-        }
+    private void prefetch() {
         access.prefetch();
         diskRows.prefetch();
     }
 
+    /** One key of all the calls with one plan at a time, so that each turn of the loop takes the same branches. */
+    private void noteEarly(CallFrames frames, CallFrame last) {
+        try {
+            for (KeyHints.Hint hint : hintsOf(last).early()) {
+                MemoryTable rows = rowsOf(hint);
+                CompiledKey key = hint.key();
+                int argument = key.textArgument();
+                int tag = key.columns()[0].tag;
+                for (CallFrame frame = last; frame != null && hasRoom(frames); frame = frame.earlierOfPlan) {
+                    RowKey quick = frame.earlyKey(key.memo(), argument, tag, key.hasher());
+                    note(hint, rows, quick != null ? quick : buildEarly(key, frame));
+                }
+            }
+        } catch (Failure | Suspended _) {
+            // A key cannot be built. The real run reports that, if it reaches this step.
+        }
+    }
+
+    private static RowKey buildEarly(CompiledKey key, CallFrame frame) {
+        frame.rewind(ALLOWANCE);
+        RowKey built = key.build(frame);
+        frame.keepKeys();
+        return built;
+    }
+
+    private void noteDependent(CallFrames frames, CallFrame last) {
+        KeyHints hints = hintsOf(last);
+        for (CallFrame frame = last;
+                frame != null && hints.sources().length > 0 && hasRoom(frames);
+                frame = frame.earlierOfPlan) {
+            try {
+                if (findSources(hints, frame)) {
+                    for (KeyHints.Hint hint : hints.dependent()) {
+                        note(hint, rowsOf(hint), hint.key().build(frame));
+                    }
+                }
+            } catch (Failure | Suspended _) {
+                // As above.
+            }
+        }
+    }
+
+    private static boolean hasRoom(CallFrames frames) {
+        return frames.keyBytes.size() < ALLOWANCE;
+    }
+
+    private static KeyHints hintsOf(CallFrame frame) {
+        return Objects.requireNonNull(frame.plan()).hints();
+    }
+
+    /** Null for a disk table. */
+    private @Nullable MemoryTable rowsOf(KeyHints.Hint hint) {
+        return hint.table().onDisk() ? null : tables.table(hint.table().id());
+    }
+
     /** Reads the rows that hold further keys. Returns false if there are none. */
-    private boolean findSources(Plan plan, CallFrame frame) {
-        frame.rewind(plan, ALLOWANCE);
-        for (KeyHints.Hint source : plan.hints().sources()) {
+    private boolean findSources(KeyHints hints, CallFrame frame) {
+        frame.rewind(ALLOWANCE);
+        for (KeyHints.Hint source : hints.sources()) {
             RowKey key = source.key().build(frame);
             int valueAt = frame.memory.size();
             if (access.peek(tables.table(source.table().id()), key, frame.memory) < 0) {
@@ -81,16 +129,13 @@ public final class Lookahead {
         return true;
     }
 
-    private void note(KeyHints.Hint[] hints, CallFrame frame) {
-        for (KeyHints.Hint hint : hints) {
-            RowKey key = hint.key().build(frame);
-            if (hint.table().onDisk()) {
-                diskRows.willNeed(hint.table().id(), key, hint.needsValue());
-            } else if (hint.dropsEntries()) {
-                access.willWrite(tables.table(hint.table().id()), key, key.array(), 0, MemoryTable.ABSENT);
-            } else {
-                access.willNeed(tables.table(hint.table().id()), key);
-            }
+    private void note(KeyHints.Hint hint, @Nullable MemoryTable rows, RowKey key) {
+        if (rows == null) {
+            diskRows.willNeed(hint.table().id(), key, hint.needsValue());
+        } else if (hint.dropsEntries()) {
+            access.willWrite(rows, key, key.array(), 0, MemoryTable.ABSENT);
+        } else {
+            access.willNeed(rows, key);
         }
     }
 }

@@ -24,8 +24,9 @@ record NewRow(
      * found a row by now, and gets its default otherwise.
      */
     ByteSink build(CallFrame frame, Workspace workspace) {
-        long leaseNumber =
-                lease == null ? keptLease(frame, workspace) : frame.checkedLease(lease.evaluate(frame), workspace);
+        long leaseNumber = lease == null
+                ? keptLease(frame, workspace)
+                : frame.checkedLease(Operand.valueOf(lease, frame), workspace);
         ByteSink value = workspace.newRow;
         value.clear();
         value.writeVarLong(leaseNumber);

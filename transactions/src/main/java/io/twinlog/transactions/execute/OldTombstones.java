@@ -1,6 +1,5 @@
 package io.twinlog.transactions.execute;
 
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Identities.Tombstone;
 import io.twinlog.protocol.Keys;
@@ -10,7 +9,7 @@ import io.twinlog.transactions.state.TableRef;
 import java.util.List;
 import java.util.Optional;
 
-/** From feature level 6, a tombstone that leaves the schema becomes a disk row. Only a table's creation reads it. */
+/** A tombstone that leaves the schema becomes a disk row. Only a table's creation reads it. */
 final class OldTombstones {
     /** No checksum has this key. Its row has a version after which no tombstone was lost. */
     private static final long LOST = Long.MIN_VALUE;
@@ -20,9 +19,6 @@ final class OldTombstones {
     /** For a transaction that drops a table. */
     static void makeRoom(Workspace workspace) {
         List<Tombstone> kept = workspace.schema().identities().tombstones();
-        if (!workspace.state.hasReached(FeatureLevel.RELEASE_0_7)) {
-            return;
-        }
         if (kept.size() == Identities.MOST_TOMBSTONES - 1) {
             write(workspace, LOST, Version.ZERO);
         } else if (kept.size() == Identities.MOST_TOMBSTONES) {
@@ -36,9 +32,7 @@ final class OldTombstones {
 
     /** For a name that has no tombstone in the schema: it was not dropped after this version. */
     static Optional<Version> lastDrop(Workspace workspace, int nameChecksum) {
-        return workspace.state.hasReached(FeatureLevel.RELEASE_0_7)
-                ? read(workspace, nameChecksum).or(() -> read(workspace, LOST))
-                : Optional.empty();
+        return read(workspace, nameChecksum).or(() -> read(workspace, LOST));
     }
 
     private static Optional<Version> read(Workspace workspace, long key) {

@@ -21,8 +21,10 @@ sealed interface Operand {
     static int valueOf(Operand operand, CallFrame frame) {
         if (operand instanceof Argument argument) {
             return argument.evaluate(frame);
+        } else if (operand instanceof ColumnOf column) {
+            return column.evaluate(frame);
         }
-        return operand instanceof ColumnOf column ? column.evaluate(frame) : operand.evaluate(frame);
+        return operand instanceof Literal literal ? literal.evaluate(frame) : operand.evaluate(frame);
     }
 
     /** Whether the value is known before any row is read. */

@@ -24,7 +24,7 @@ final class ProgramWeight {
                             of(row.values()) + (row.expect() == null ? 0 : of(row.expect())) + of(row.lease());
                         case Step.Scan scan -> of(scan);
                         case Step.Count count -> of(count.scan());
-                        case Step.DeletePrefix delete -> of(delete.prefix());
+                        case Step.DeletePrefix delete -> of(delete.prefix()) + of(delete.startsWith());
                         case Step.LockTable _, Step.Check _ -> 0;
                         case Step.If branch ->
                             of(branch.condition()) + ofSteps(branch.then()) + ofSteps(branch.otherwise());
@@ -37,7 +37,10 @@ final class ProgramWeight {
     private static long of(Step.Scan scan) {
         Step.Selection selection = scan.selection();
         long bounds = 3 * of(scan.prefix()) + of(scan.from()) + of(scan.to()) + of(scan.after());
-        return bounds + of(selection.startsWith()) + (selection.where() == null ? 0 : of(selection.where()));
+        long chosen = selection.columns().stream()
+                .mapToLong(name -> TERM_BYTES + name.length())
+                .sum();
+        return bounds + chosen + of(selection.startsWith()) + (selection.where() == null ? 0 : of(selection.where()));
     }
 
     private static long of(Map<String, Expression> columns) {

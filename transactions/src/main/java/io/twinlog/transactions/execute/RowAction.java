@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param added null unless the table has gained columns
  * @param newRow null if the step sets no columns
  * @param expect null if the step has no expectation
+ * @param isPlain whether the step is over once it has {@linkplain #find found} its row, as most are
  */
 record RowAction(
         int step,
@@ -32,6 +33,7 @@ record RowAction(
         @Nullable NewRow newRow,
         ColumnValue @Nullable [] expect,
         boolean quiet,
+        boolean isPlain,
         ValueUse use)
         implements Action {
     /** Whether anything reads the value that the step finds. That is known only once the later steps are compiled. */
@@ -49,34 +51,59 @@ record RowAction(
     @Override
     public void run(CallFrame frame, Workspace workspace, ByteSink result) {
         RowKey rowKey = key.build(frame);
+        ByteSink value = replaces(operation) && newRow != null ? newRow.build(frame, workspace) : null;
+        int oldAt = frame.memory.size();
+        int oldLength = find(rowKey, value, use.isRead ? frame.memory : null, workspace);
+        if (oldLength != Writes.NONE) {
+            oldLength = isPlain || !use.isRead ? oldLength : amend(frame, workspace, oldAt, oldLength);
+            frame.found(step, rowKey, oldAt);
+        }
+        if (!isPlain) {
+            finish(frame, workspace, rowKey, value, oldAt, oldLength);
+        }
+        if (!quiet) {
+            report(rowKey, frame.memory.array(), oldAt, oldLength, result);
+        }
+    }
+
+    /** Returns the length of the row that was there. An operation that {@link #replaces} it has done so. */
+    private int find(RowKey rowKey, @Nullable ByteSink value, @Nullable ByteSink old, Workspace workspace) {
         if (operation.writes()) {
             workspace.noteWriteStep();
         }
-        boolean written = replaces(operation);
-        ByteSink value = written && newRow != null ? newRow.build(frame, workspace) : null;
-        int oldAt = frame.memory.size();
-        ByteSink old = use.isRead ? frame.memory : null;
-        int oldLength = written
+        return replaces(operation)
                 ? workspace.write(rows, rowKey, value, old)
                 : workspace.get(rows, rowKey, operation != Step.RowOperation.GET, old);
+    }
+
+    /** Makes the stored row what the caller may see, and returns its new length. */
+    private int amend(CallFrame frame, Workspace workspace, int oldAt, int storedLength) {
+        int length = added == null ? storedLength : added.complete(frame.memory, oldAt);
+        if (!redacts) {
+            return length;
+        }
+        byte[] shown = frame.redact(table, frame.memory.copy(oldAt, length), workspace);
+        frame.memory.truncate(oldAt);
+        frame.memory.writeRaw(shown);
+        return shown.length;
+    }
+
+    /** Checks the conditions, writes a row that depends on the old one, and keeps the indexes. */
+    private void finish(
+            CallFrame frame,
+            Workspace workspace,
+            RowKey rowKey,
+            @Nullable ByteSink replacement,
+            int oldAt,
+            int oldLength) {
         boolean existed = oldLength != Writes.NONE;
-        if (existed && old != null) {
-            oldLength = added == null ? oldLength : added.complete(frame.memory, oldAt);
-            if (redacts) {
-                byte[] shown = frame.redact(table, frame.memory.copy(oldAt, oldLength), workspace);
-                frame.memory.truncate(oldAt);
-                frame.memory.writeRaw(shown);
-                oldLength = shown.length;
-            }
-        }
-        if (existed) {
-            frame.found(step, rowKey, oldAt);
-        }
         // A run with a miss is thrown away, and is better used to find the next ones.
         if ((expect != null || operation == Step.RowOperation.INSERT)
                 && workspace.missed().isEmpty()) {
             checkConditions(frame, rowKey, existed);
         }
+        boolean written = replaces(operation);
+        ByteSink value = replacement;
         if (!written && newRow != null && (existed || operation == Step.RowOperation.UPSERT)) {
             written = true;
             value = newRow.build(frame, workspace);
@@ -85,11 +112,14 @@ record RowAction(
         if (written && !indexes.isEmpty()) {
             indexes.update(workspace, rowKey, frame.memory.array(), oldAt, oldLength, value);
         }
-        if (!quiet && existed) {
+    }
+
+    private void report(RowKey rowKey, byte[] old, int oldAt, int oldLength, ByteSink result) {
+        if (oldLength != Writes.NONE) {
             Results.beginRow(result, step, table.id())
                     .writeBytes(rowKey.array(), rowKey.offset(), rowKey.length())
-                    .writeBytes(frame.memory.array(), oldAt, oldLength);
-        } else if (!quiet) {
+                    .writeBytes(old, oldAt, oldLength);
+        } else {
             Results.writeNoRow(result, step, table.id());
         }
     }

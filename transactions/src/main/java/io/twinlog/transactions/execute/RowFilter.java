@@ -1,5 +1,6 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.Table;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.state.AddedColumns;
@@ -19,6 +20,7 @@ record RowFilter(
         CompiledCondition check,
         int terms,
         byte[] literals,
+        TopicTerms topics,
         @Nullable AddedColumns added,
         @Nullable Table redacted) {
     /** A filter of so many terms costs about as much as reading its row. */
@@ -29,10 +31,13 @@ record RowFilter(
         return Math.max(1, simpleRows / Math.ceilDiv(terms, TERMS_PER_ROW));
     }
 
-    /** Call this before the first row. Copied for each row, a long literal would use up the run's working memory. */
-    void loadLiterals(CallFrame frame) {
+    /** Call this before the first row. Returns what the scan may skip by, if anything. */
+    @Nullable
+    Sieve begin(CallFrame frame) {
+        // Copied for each row, a long literal would use up the run's working memory.
         frame.filterLiteralsAt = frame.memory.size();
         frame.memory.writeRaw(literals);
+        return topics.begin(frame);
     }
 
     /** @param onFilled hears how many bytes of defaults the row has gained */

@@ -6,6 +6,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -59,9 +60,6 @@ public final class SchemaChanges {
     private static Operation createTable(TableDefinition definition) {
         return (workspace, _) -> {
             definition.validate();
-            if (Drafts.isDraft(definition.name()) && !workspace.state.hasReached(FeatureLevel.RELEASE_0_7)) {
-                throw ErrorCode.BAD_REQUEST.failure("a draft of a table needs feature level 6");
-            }
             Schema schema = workspace.schema();
             Table existing = schema.find(definition.name()).orElse(null);
             if (existing == null) {
@@ -92,6 +90,22 @@ public final class SchemaChanges {
                     Table ready = table.expires() ? table : table.withExpiry(schema.nextId());
                     edit(workspace, null, ready.withClockLead(clockLeadMillis));
                 }
+            }
+        };
+    }
+
+    /** Whether the schema is from below feature level 7, and has not been changed since. One that never had a table needs nothing. */
+    public static boolean needsMigration(Schema schema) {
+        return !schema.identities().isMigrated()
+                && (schema.nextId() > Schema.FIRST_TABLE_ID || !schema.tables().isEmpty());
+    }
+
+    /** Changes no table. Any edit at feature level 7 does what the migration needs. */
+    public static Operation migrate() {
+        return (workspace, _) -> {
+            workspace.withLocks().lockTable(TableRef.CATALOG, true);
+            if (needsMigration(workspace.schema())) {
+                edit(workspace, null, null);
             }
         };
     }
@@ -182,18 +196,23 @@ public final class SchemaChanges {
         LockingWorkspace locking = workspace.withLocks();
         locking.lockTable(TableRef.CATALOG, true);
         Schema schema = workspace.schema();
+        if (workspace.state.isStandby()) {
+            throw Generations.refusal();
+        } else if (needsMigration(schema) && !workspace.state.isSchemaConfirmed()) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    "the schema cannot change until a majority of the seats is seen to store the one in use, and none another."
+                            + " Bring back any absent seats; `twinlog verify` shows a difference");
+        }
         SchemaEdit edit = new SchemaEdit(
                 schema.revision(),
                 schema.revision() + 1,
                 schema.nextId() + 1,
                 dropped == null || table != null ? List.of() : List.of(dropped.id()),
                 table == null ? List.of() : List.of(table.shared()));
-        if (workspace.state.hasReached(FeatureLevel.RELEASE_0_6)) {
-            boolean creates = table != null && (table.id() == schema.nextId() || dropped != null);
-            edit = edit.with(schema.identities()
-                    .ofEditCreating(
-                            creates ? edit.tables() : List.of(), name -> OldTombstones.lastDrop(workspace, name)));
-        }
+        boolean creates = table != null && (table.id() == schema.nextId() || dropped != null);
+        Identities news = schema.identities()
+                .ofEditCreating(creates ? edit.tables() : List.of(), name -> OldTombstones.lastDrop(workspace, name));
+        edit = edit.with(workspace.state.hasReached(FeatureLevel.RELEASE_0_8) ? news.migrating(schema) : news);
         if (!edit.droppedIds().isEmpty()) {
             OldTombstones.makeRoom(workspace);
         }

@@ -6,6 +6,7 @@ import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
 import io.twinlog.storage.memory.MemoryTable;
@@ -176,11 +177,21 @@ public class Workspace {
             obstacle = suspended.obstacle;
             return null;
         } catch (Failure failure) {
-            return failure;
+            return onFailure(failure, result);
         } finally {
             fetched = null;
             shrinkScratch();
         }
+    }
+
+    /** Returns the failure that the run ends with, if any. */
+    @Nullable
+    Failure onFailure(Failure failure, ByteSink result) {
+        return failure;
+    }
+
+    final void stopFor(Obstacle met) {
+        obstacle = met;
     }
 
     /** No pool pays for the scratch, so one large row or long scan may not leave it large. */
@@ -337,15 +348,19 @@ public class Workspace {
         tables.quarantine().check(table);
         countKeys(range.from().length);
         RowChanges.Source source = table.onDisk()
-                ? diskRows.range(
-                        table.id(),
-                        range.from(),
-                        range.to(),
-                        range.descending(),
-                        rows,
-                        fetched,
-                        missed,
-                        this::countDeleted)
+                ? RowChanges.sift(
+                        diskRows.range(
+                                table.id(),
+                                range.from(),
+                                range.to(),
+                                range.descending(),
+                                range.sieve(),
+                                rows,
+                                fetched,
+                                missed,
+                                this::countDeleted),
+                        range.sieve(),
+                        range.descending())
                 : consumer -> scanMemory(table, range, forWrite, consumer);
         return consumer -> source.scan(row -> {
             countRead(row.key().length + row.value().length);
@@ -360,6 +375,13 @@ public class Workspace {
     }
 
     private boolean visitMemory(TableRef table, KeyRange range, boolean forWrite, RowVisitor visitor) {
+        Sieve sieve = range.sieve();
+        return sieve == null
+                ? visitEvery(table, range, forWrite, visitor)
+                : SiftedVisit.run(range, sieve, visitor, (rest, sifting) -> visitEvery(table, rest, forWrite, sifting));
+    }
+
+    private boolean visitEvery(TableRef table, KeyRange range, boolean forWrite, RowVisitor visitor) {
         tables.quarantine().check(table);
         MemoryTable rows = tables.table(table.id());
         int end = range.descending()

@@ -11,6 +11,17 @@ public final class Lock {
     private final boolean granted;
     final LockTree node;
 
+    /** Whether it is on one whole key. */
+    final boolean isRow;
+
+    /** See {@link Chain}. */
+    boolean isPassedOn;
+
+    Chain.@Nullable Write write;
+
+    /** A successor's lock, which goes later, has taken its place in the tree. */
+    boolean isReplaced;
+
     // Its neighbours among the node's locks of the same mode.
     @Nullable
     Lock previous;
@@ -18,11 +29,12 @@ public final class Lock {
     @Nullable
     Lock next;
 
-    Lock(LockOwner owner, int tableId, Span span, boolean exclusive, boolean granted, LockTree node) {
+    Lock(LockOwner owner, LockTable.Need need, boolean granted, LockTree node) {
         this.owner = owner;
-        this.tableId = tableId;
-        this.span = span;
-        this.exclusive = exclusive;
+        this.tableId = need.tableId();
+        this.span = need.span();
+        this.exclusive = need.exclusive();
+        this.isRow = need.isRow();
         this.granted = granted;
         this.node = node;
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,14 +40,26 @@ public final class LockTable {
     private static final int MARKS = 1 << 14;
     private static final int ANY_KEY = 1;
 
-    /** A lock that a run needs. */
-    public record Need(int tableId, Span span, boolean exclusive) {
+    /** Passing on takes time for each lock, and a load's rows are seldom wanted at once. */
+    private static final int MOST_PASSED_ON = 256;
+
+    /**
+     * A lock that a run needs.
+     *
+     * @param isRow whether it has used one whole key, and not scanned
+     */
+    public record Need(int tableId, Span span, boolean exclusive, boolean isRow) {
         /** Two needs of the same lock compare as equal. */
         public static final Comparator<Need> ORDER = Comparator.comparingInt(Need::tableId)
                 .thenComparing(Need::exclusive)
+                .thenComparing(Need::isRow)
                 .thenComparing(need -> need.span.isPrefix())
                 .thenComparing(need -> need.span.from(), Arrays::compareUnsigned)
                 .thenComparing(need -> need.span.end(), Arrays::compareUnsigned);
+
+        public Need(int tableId, Span span, boolean exclusive) {
+            this(tableId, span, exclusive, false);
+        }
     }
 
     /**
@@ -64,6 +77,7 @@ public final class LockTable {
     private volatile Runnable onContention = () -> {};
 
     private int count;
+    private volatile long lastTurn;
 
     /** Null between calls. */
     private @Nullable LongSearch longSearch;
@@ -93,7 +107,11 @@ public final class LockTable {
      * @param onWound told, on any thread, after an older transaction has taken all its locks away. It must not block.
      */
     public LockOwner newOwner(long age, Runnable onWound) {
-        return new LockOwner(this, age, serials.incrementAndGet(), onWound);
+        return newOwner(age, Origin.UNKNOWN, TimeUnit.MICROSECONDS.toNanos(age), onWound);
+    }
+
+    public LockOwner newOwner(long age, Origin origin, long nowNanos, Runnable onWound) {
+        return new LockOwner(this, age, serials.incrementAndGet(), origin, nowNanos, onWound);
     }
 
     /** Each row of a long run may have to be checked against thousands of ranges, or of holders of one lock. */
@@ -116,6 +134,7 @@ public final class LockTable {
         boolean waited = owner.wanted != null;
         stopWaiting(owner);
         owner.searched = 0;
+        owner.missedAWrite = false;
         long patienceNanos = waited ? Long.MAX_VALUE : deadlineNanos - nowNanos;
         LockOwner blocker;
         try {
@@ -126,12 +145,94 @@ public final class LockTable {
         } finally {
             longSearch = null;
         }
+        owner.blockerWithoutTurn = blocker != null && blocker.turn == 0 ? blocker : null;
         if (!waited) {
             owner.joinedNanos = nowNanos;
         } else if (blocker == null) {
             owner.nanosPerWaiter = (nowNanos - owner.joinedNanos) / (owner.aheadAtJoin + 1);
         }
         return blocker;
+    }
+
+    /**
+     * As {@link #acquire}, but it also takes locks that were passed on. With all of them, and unless it has {@linkplain
+     * LockOwner#missedAWrite missed a write}, the owner gets the next {@linkplain LockOwner#turn turn}, and nothing wounds it any more.
+     *
+     * @param seenThrough the {@link #lastTurn} before a run that has used {@link #look}, zero for any other, or {@link Chain#WAITS}
+     * @param writes null to pass nothing on
+     */
+    public synchronized @Nullable LockOwner acquireForDisk(
+            LockOwner owner,
+            List<Need> needs,
+            long seenThrough,
+            Chain.@Nullable Writes writes,
+            long nowNanos,
+            long deadlineNanos) {
+        boolean hadNoPlace = owner.held.isEmpty() && owner.wanted == null;
+        LockOwner blocker;
+        try {
+            owner.seenThrough = seenThrough;
+            blocker = acquire(owner, needs, nowNanos, deadlineNanos);
+        } finally {
+            owner.seenThrough = Chain.WAITS;
+        }
+        if (blocker == null && !owner.missedAWrite) {
+            owner.committing = true;
+            boolean passesOn = writes != null && owner.held.size() <= MOST_PASSED_ON;
+            if (writes != null && passesOn) {
+                owner.held.forEach(lock -> passOn(lock, writes));
+            }
+            owner.onDiskCommit(lastTurn + 1, passesOn);
+            lastTurn = owner.turn;
+        } else if (blocker == null && hadNoPlace) {
+            // It runs again at once. Other workers' calls would form a line behind it meanwhile, which is slow to pass.
+            release(owner);
+        }
+        return blocker;
+    }
+
+    /** An exclusive lock replaces its predecessors', so that a row has only one, however long its chain. */
+    private void passOn(Lock lock, Chain.Writes writes) {
+        lock.isPassedOn = !lock.exclusive() || (lock.isRow && writes.passesOn(lock.tableId()));
+        if (lock.isPassedOn && lock.exclusive()) {
+            lock.write = writes.to(lock.tableId(), lock.span().from());
+            lock.node.collect(other -> !other.equals(lock) && other.isPassedOn && other.isRow, overlapping);
+            for (Lock earlier : overlapping) {
+                lock.write = lock.write != null ? lock.write : earlier.write;
+                remove(earlier);
+                earlier.isReplaced = true;
+            }
+            overlapping.clear();
+        }
+    }
+
+    /** The turn of the latest disk commit. */
+    public long lastTurn() {
+        return lastTurn;
+    }
+
+    /** What the disk commits that are on their way have done where a run needs this lock. */
+    public Chain.Sight look(Need need, long seenThrough) {
+        if (!isMarked(need.tableId, 0)) {
+            return Chain.Free.INSTANCE;
+        }
+        synchronized (this) {
+            LockTree node = nodeFor(need);
+            node.findAround(need.span, false, null, overlapping);
+            Chain.Sight sight = Chain.Free.INSTANCE;
+            for (Lock lock : overlapping) {
+                if (lock.owner().turn != 0 && !(sight instanceof Chain.Hidden)) {
+                    sight = Chain.sightOf(lock, need, seenThrough);
+                }
+            }
+            overlapping.clear();
+            prune(need.tableId, node);
+            return sight;
+        }
+    }
+
+    private LockTree nodeFor(Need need) {
+        return tables.computeIfAbsent(need.tableId, (int _) -> new LockTree()).nodeFor(need.span);
     }
 
     private @Nullable LockOwner acquire(LockOwner owner, List<Need> needs, boolean exclusive, long patienceNanos) {
@@ -143,19 +244,20 @@ public final class LockTable {
                 if (longSearch == null && owner.searched > LONG_SEARCH) {
                     longSearch = new LongSearch(owner);
                 }
-                blocker = acquire(owner, need.tableId, need.span, exclusive, patienceNanos);
+                blocker = acquire(owner, need, patienceNanos);
             }
         }
         return blocker;
     }
 
-    private @Nullable LockOwner acquire(
-            LockOwner owner, int tableId, Span span, boolean exclusive, long patienceNanos) {
+    private @Nullable LockOwner acquire(LockOwner owner, Need need, long patienceNanos) {
+        int tableId = need.tableId;
+        Span span = need.span;
+        boolean exclusive = need.exclusive;
         if (owner.ownRanges != null && owner.ownRanges.cover(tableId, span, exclusive)) {
             return null;
         }
-        LockTree node =
-                tables.computeIfAbsent(tableId, (int _) -> new LockTree()).nodeFor(span);
+        LockTree node = nodeFor(need);
         try {
             boolean amongOwn = !exclusive && owner.held.size() <= FEW_LOCKS && node.isUnderSharedLock();
             if (amongOwn && holds(owner, owner.held, tableId, span, exclusive)) {
@@ -165,22 +267,22 @@ public final class LockTable {
                     ? longSearch.findAround(node, span, overlapping)
                     : node.findAround(span, !amongOwn, owner, overlapping);
             boolean held = !amongOwn && holds(owner, overlapping, tableId, span, exclusive);
-            return held ? null : add(owner, tableId, span, exclusive, node, patienceNanos);
+            return held ? null : add(owner, need, node, patienceNanos);
         } finally {
             overlapping.clear();
             prune(tableId, node);
         }
     }
 
-    private @Nullable LockOwner add(
-            LockOwner owner, int tableId, Span span, boolean exclusive, LockTree node, long patienceNanos) {
-        checkRoom(owner, span);
+    private @Nullable LockOwner add(LockOwner owner, Need need, LockTree node, long patienceNanos) {
+        boolean exclusive = need.exclusive;
+        checkRoom(owner, need.span);
         LockOwner blocker = null;
         int waitersAhead = 0;
         long nanosPerWaiter = 0;
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
-            if (conflicts(lock, owner, exclusive) && goesFirst(other, owner)) {
+            if (conflicts(lock, owner, exclusive) && goesFirst(other, owner) && !Chain.mayTake(lock, need, owner)) {
                 // Behind the youngest, so that the waiters for a hot row form a chain and each release wakes one.
                 blocker = blocker == null || blocker.isOlderThan(other) ? other : blocker;
                 waitersAhead += lock.granted() ? 0 : 1;
@@ -191,7 +293,7 @@ public final class LockTable {
                 || (waitersAhead >= FEWEST_FORECAST && waitersAhead * nanosPerWaiter > patienceNanos / 2)) {
             throw ErrorCode.OVERLOADED.failure(waitersAhead + " transactions already wait for the same lock");
         }
-        Lock added = new Lock(owner, tableId, span, exclusive, blocker == null, node);
+        Lock added = new Lock(owner, need, blocker == null, node);
         node.add(added);
         count++;
         if (blocker == null) {
@@ -199,15 +301,17 @@ public final class LockTable {
             owner.onGranted(added);
         } else {
             owner.wanted = added;
+            owner.blocker = blocker;
             owner.aheadAtJoin = Math.max(owner.aheadAtJoin, waitersAhead);
         }
         // This comes last, or the last victim's release would remove the tree's node.
         for (Lock lock : overlapping) {
             LockOwner other = lock.owner();
-            if (lock.granted()
-                    && conflicts(lock, owner, exclusive)
-                    && !goesFirst(other, owner)
-                    && !other.isReleased()) {
+            boolean isInTheWay = lock.granted() && conflicts(lock, owner, exclusive);
+            if (isInTheWay && blocker == null && lock.isPassedOn) {
+                owner.isChained = other.isChained = true;
+                owner.missedAWrite |= lock.exclusive() && other.turn > owner.seenThrough;
+            } else if (isInTheWay && !goesFirst(other, owner) && !other.isReleased()) {
                 release(other);
                 other.wounded();
             }
@@ -215,7 +319,7 @@ public final class LockTable {
         return blocker;
     }
 
-    private static boolean conflicts(Lock lock, LockOwner owner, boolean exclusive) {
+    static boolean conflicts(Lock lock, LockOwner owner, boolean exclusive) {
         return lock.owner() != owner && (exclusive || lock.exclusive());
     }
 
@@ -323,6 +427,7 @@ public final class LockTable {
         if (owner.wanted != null) {
             remove(owner.wanted);
             owner.wanted = null;
+            owner.blocker = null;
         }
     }
 
@@ -334,14 +439,16 @@ public final class LockTable {
     }
 
     /** Locks held and waited for, up to a limit. */
-    public synchronized List<Lock> list(int limit) {
+    public synchronized List<ListedLock> list(int limit) {
         List<Lock> all = new ArrayList<>();
         tables.values().forEach(root -> root.findAround(Span.TABLE, true, null, all));
-        return all.subList(0, Math.min(limit, all.size()));
+        return ListedLock.of(all, tables, limit);
     }
 
     private void remove(Lock lock) {
-        if (lock.granted()) {
+        if (lock.isReplaced) {
+            return;
+        } else if (lock.granted()) {
             mark(lock, -1);
         }
         lock.node.remove(lock);

@@ -132,10 +132,6 @@ public final class ChangeLog {
                 .collect(Collectors.toSet());
     }
 
-    void noteFullBackup(long millis) {
-        backups = backups.updatedBy(new BackupProgress(Version.ZERO, millis, 0));
-    }
-
     /** It holds no commit up to this index of the disk log. */
     long startIndex() {
         return hasBegun() ? segments.getFirst().diskIndex : Long.MAX_VALUE;
@@ -177,9 +173,16 @@ public final class ChangeLog {
                         commit.schemaChange(),
                         parts)
                 .linkedTo(head);
-        put(COMMITS, version, logged.write(new ByteSink()).toByteArray(), effects);
+        ByteSink row = logged.write(new ByteSink());
+        String credential = commit.author().credential();
+        put(COMMITS, version, (credential.isEmpty() ? row : row.writeString(credential)).toByteArray(), effects);
         head = logged.position();
         headMoved = true;
+    }
+
+    /** Reads what follows a {@link LoggedCommit} in its row. It lies outside the chain, which release 0.7's backups also check. */
+    public static String credentialAfter(ByteSource commit) {
+        return commit.hasRemaining() ? commit.readString() : "";
     }
 
     private void put(int tableId, Version version, byte[] value, WriteBatch effects) {
@@ -213,6 +216,13 @@ public final class ChangeLog {
         if (hasBegun()) {
             epochs.close(settledThrough, sureThrough);
             epochs.open(new HistoryId(newEpoch, 0));
+            purgeAndWriteOutline(effects);
+        }
+    }
+
+    void distrustBefore(Version version, WriteBatch effects) {
+        if (hasBegun()) {
+            trustedAfter = version;
             purgeAndWriteOutline(effects);
         }
     }

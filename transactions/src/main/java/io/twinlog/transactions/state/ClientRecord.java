@@ -65,7 +65,11 @@ public final class ClientRecord {
     }
 
     public boolean isConfirmed(long sequence) {
-        return sequence < confirmedBelow && (unconfirmed.length == 0 || Arrays.binarySearch(unconfirmed, sequence) < 0);
+        // The exceptions are calls that are slower than the rest, so most numbers lie above all of them.
+        return sequence < confirmedBelow
+                && (unconfirmed.length == 0
+                        || sequence > unconfirmed[unconfirmed.length - 1]
+                        || Arrays.binarySearch(unconfirmed, sequence) < 0);
     }
 
     /** The sequence number must not have been confirmed. */

@@ -4,6 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Version;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,15 @@ public sealed interface DiskCommand {
     int TIMED_COMMIT = 5;
     int TEND_CHANGE_LOG = 6;
     int KEEP_FORMER_TABLES_THROUGH_ERAS = 7;
+    int AUTHORED_COMMIT = 8;
+    int BATCH = 16;
 
     long registration();
+
+    /** The transactions that it commits, in their order. */
+    default List<Commit> commits() {
+        return List.of();
+    }
 
     record Register(long registration) implements DiskCommand {}
 
@@ -35,15 +43,76 @@ public sealed interface DiskCommand {
             byte[] result,
             @Nullable SchemaChange schemaChange,
             byte[] writes,
-            CommitTime time)
+            CommitTime time,
+            Author author)
             implements DiskCommand {
         public Commit(
                 long registration, CallId call, byte[] result, @Nullable SchemaChange schemaChange, byte[] writes) {
             this(registration, call, result, schemaChange, writes, CommitTime.UNKNOWN);
         }
 
+        public Commit(
+                long registration,
+                CallId call,
+                byte[] result,
+                @Nullable SchemaChange schemaChange,
+                byte[] writes,
+                CommitTime time) {
+            this(registration, call, result, schemaChange, writes, time, Author.UNKNOWN);
+        }
+
+        @Override
+        public List<Commit> commits() {
+            return List.of(this);
+        }
+
+        Commit withWrites(byte[] others) {
+            return new Commit(registration, call, result, schemaChange, others, time, author);
+        }
+
+        private static Commit read(long registration, CommitTime time, Author author, ByteSource in) {
+            return new Commit(
+                    registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes(), time, author);
+        }
+
         int bytes() {
             return result.length + writes.length;
+        }
+    }
+
+    /**
+     * From feature level 7: two or more commits with one registration and one time. Each takes a disk index of its own, and is published
+     * and settled like a lone one. See journal/disk-batches.md.
+     */
+    record Batch(long registration, List<Commit> commits) implements DiskCommand {
+        private void write(ByteSink out) {
+            commits.getFirst().time.write(out).writeVarLong(commits.size());
+            Author last = Author.UNKNOWN;
+            for (Commit commit : commits) {
+                boolean isOfAnother = !commit.author.equals(last);
+                out.writeBoolean(isOfAnother);
+                if (isOfAnother) {
+                    last = commit.author;
+                    last.write(out);
+                }
+                commit.call.write(out);
+                SchemaChange.write(commit.schemaChange, out.writeBytes(commit.result));
+                out.writeBytes(commit.writes);
+            }
+        }
+
+        private static Batch read(long registration, ByteSource in) {
+            CommitTime time = CommitTime.read(in);
+            List<Commit> commits = new ArrayList<>();
+            Author author = Author.UNKNOWN;
+            for (int left = in.readVarInt(); left > 0; left--) {
+                author = in.readBoolean() ? Author.read(in) : author;
+                commits.add(Commit.read(registration, time, author, in));
+            }
+            if (commits.size() < 2) {
+                throw new MalformedException("the disk log has a batch of " + commits.size() + " commits");
+            }
+            return new Batch(registration, commits);
         }
     }
 
@@ -84,19 +153,25 @@ public sealed interface DiskCommand {
             implements DiskCommand {}
 
     default byte[] encode() {
-        int bytes = this instanceof Commit commit ? commit.result().length : 0;
+        int bytes = this instanceof Commit lone
+                ? lone.result().length
+                : commits().stream().mapToInt(commit -> commit.bytes() + 24).sum();
         ByteSink out = new ByteSink(bytes + 64).writeByte(FORMAT).writeVarLong(registration());
         switch (this) {
             case Register _ -> out.writeByte(REGISTER);
             case Commit commit -> {
-                commit.call()
-                        .write(
-                                commit.time().equals(CommitTime.UNKNOWN)
-                                        ? out.writeByte(COMMIT)
-                                        : commit.time().write(out.writeByte(TIMED_COMMIT)));
+                if (!commit.author().equals(Author.UNKNOWN)) {
+                    commit.author().write(commit.time().write(out.writeByte(AUTHORED_COMMIT)));
+                } else if (commit.time().equals(CommitTime.UNKNOWN)) {
+                    out.writeByte(COMMIT);
+                } else {
+                    commit.time().write(out.writeByte(TIMED_COMMIT));
+                }
+                commit.call().write(out);
                 SchemaChange.write(commit.schemaChange(), out.writeBytes(commit.result()));
                 return out.writeVarLong(commit.writes().length).toByteArrayWith(commit.writes());
             }
+            case Batch batch -> batch.write(out.writeByte(BATCH));
             case Time stored -> stored.time().write(out.writeByte(TIME));
             case KeepFormerTables keep ->
                 out.writeByte(keep.throughEras() ? KEEP_FORMER_TABLES_THROUGH_ERAS : KEEP_FORMER_TABLES);
@@ -123,11 +198,12 @@ public sealed interface DiskCommand {
         }
         long registration = in.readVarLong();
         int kind = in.readByte();
-        CommitTime time = kind == TIMED_COMMIT ? CommitTime.read(in) : CommitTime.UNKNOWN;
+        CommitTime time = kind == TIMED_COMMIT || kind == AUTHORED_COMMIT ? CommitTime.read(in) : CommitTime.UNKNOWN;
+        Author author = kind == AUTHORED_COMMIT ? Author.read(in) : Author.UNKNOWN;
         return switch (kind) {
             case REGISTER -> new Register(registration);
-            case COMMIT, TIMED_COMMIT ->
-                new Commit(registration, CallId.read(in), in.readBytes(), SchemaChange.read(in), in.readBytes(), time);
+            case COMMIT, TIMED_COMMIT, AUTHORED_COMMIT -> Commit.read(registration, time, author, in);
+            case BATCH -> Batch.read(registration, in);
             case TEND_CHANGE_LOG ->
                 new TendChangeLog(
                         registration,

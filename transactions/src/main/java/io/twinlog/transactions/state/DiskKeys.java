@@ -12,9 +12,11 @@ public final class DiskKeys {
     static final byte TABLE = 't';
     static final byte OUTBOX = 'b';
     static final byte OUTCOME = 'o';
+    static final byte OUTCOME_PAGE = 'q';
     static final byte TIME = 'w';
     static final byte FORMER = 'p';
     static final byte CHANGE_LOG = 'l';
+    static final byte SITE = 'i';
 
     private static final int ROW_PREFIX = 1 + Integer.BYTES;
 

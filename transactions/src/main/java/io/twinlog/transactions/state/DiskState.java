@@ -5,18 +5,20 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.DiskOutcomes.Committed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * All that the disk log has built. A commit waits in the outbox until a later entry <i>settles</i> it, by noting that
  * the memory log has committed its publish, or by a reset. Only then do its rows and its schema reach the table store,
  * which is therefore never ahead of what is published.
+ *
+ * <p>Each commit has a <i>disk index</i>. Those count the entries of the disk log, and a batch as one for each of its commits.
  */
 public final class DiskState implements DiskMachine {
     private static final int FORMAT = 1;
@@ -38,18 +42,23 @@ public final class DiskState implements DiskMachine {
     private static final long START_OF_2025 = 1_735_689_600;
     private static final int HIGHEST_JUMP = 2_000_000_000;
 
-    /** @param position zero until it is settled */
-    public record Committed(long diskIndex, long epoch, long position, byte[] result) {}
-
     private record Settling(long entryIndex, long settledThrough, long settledBytes, Version changesThrough) {}
 
     private final NavigableMap<Long, DiskCommand.Commit> outbox = new TreeMap<>();
-    private final Map<CallId, Committed> outcomes = new LinkedHashMap<>();
+
+    /** By the disk index of the last commit in each. */
+    private final Map<Long, OutboxRow> outboxRows = new HashMap<>();
+
+    private DiskOutcomes outcomes = new DiskOutcomes();
     private final Deque<Settling> unwritten = new ArrayDeque<>();
     private final RequestVersions requestVersions = new RequestVersions();
     private boolean loaded;
     private long loads;
     private long applied;
+
+    /** How many more commits than entries the batches so far have had. */
+    private long batchedBeyond;
+
     private long epoch;
     private long registration;
     private long registeredAt;
@@ -57,7 +66,6 @@ public final class DiskState implements DiskMachine {
     private long writtenThrough;
     private long abandonedThrough;
     private long memoryTableDroppedAt;
-    private long outcomeBytes;
     private long outboxBytes;
     // The sizes of all the commits that have left the outbox, and of those that the table store then took.
     private long settledBytes;
@@ -67,6 +75,8 @@ public final class DiskState implements DiskMachine {
     private ChangeLog changeLog = new ChangeLog();
     private Version changesWrittenThrough = Version.ZERO;
     private @Nullable StoredTime time;
+    /** A copy of the one row of its table, which is not loaded. */
+    private @Nullable SiteRecord site;
 
     public boolean isLoaded() {
         return loaded;
@@ -77,9 +87,24 @@ public final class DiskState implements DiskMachine {
         return loads;
     }
 
-    /** No later commit can have this index or a lower one. */
+    /** The index of the last entry. */
     public long applied() {
         return applied;
+    }
+
+    /** No later commit can have this disk index or a lower one. */
+    public long lastDiskIndex() {
+        return diskIndexOf(applied);
+    }
+
+    /** For an entry that no applied batch follows. */
+    public long diskIndexOf(long entryIndex) {
+        return entryIndex + batchedBeyond;
+    }
+
+    /** The index of an entry that comes no sooner than the commit with this disk index. */
+    public long entryCovering(long diskIndex) {
+        return applied + Math.max(0, diskIndex - lastDiskIndex());
     }
 
     public long epoch() {
@@ -126,10 +151,6 @@ public final class DiskState implements DiskMachine {
         return schema.get();
     }
 
-    public boolean keepsFormerTables() {
-        return formers.areKept();
-    }
-
     public boolean keepsFormerTablesThroughEras() {
         return formers.areKeptThroughEras();
     }
@@ -156,7 +177,8 @@ public final class DiskState implements DiskMachine {
 
     /** The table as of a commit in the change log, or null if that is forgotten. */
     public @Nullable Table tableOfCommit(Version version, int tableId) {
-        return formers.ofCommit(version, tableId, schema.get());
+        boolean beganEmpty = schema.get().identities().hasNoOlderPast() && changeLog.hasEveryCommit();
+        return formers.ofCommit(beganEmpty ? formers.notBeforeFirstCommit(version) : version, tableId, schema.get());
     }
 
     /** Null until a lock manager has stored one. */
@@ -164,12 +186,31 @@ public final class DiskState implements DiskMachine {
         return time;
     }
 
+    /** As of the last settled commit. */
+    public SiteRecord site(long clusterId) {
+        return SiteRecord.inEffect(site, clusterId, epoch);
+    }
+
+    public boolean hasOtherSite(long clusterId) {
+        return site != null && site.siteId() == clusterId && site.otherId() != 0;
+    }
+
+    @Override
+    public long lowestEpoch(long clusterId) {
+        return site(clusterId).epoch();
+    }
+
+    @Override
+    public long sharedId(long clusterId) {
+        return site(clusterId).sharedId();
+    }
+
     public NavigableMap<Long, DiskCommand.Commit> outbox() {
         return Collections.unmodifiableNavigableMap(outbox);
     }
 
     public Map<CallId, Committed> outcomes() {
-        return Collections.unmodifiableMap(outcomes);
+        return outcomes.all();
     }
 
     public long outboxBytes() {
@@ -182,7 +223,7 @@ public final class DiskState implements DiskMachine {
     }
 
     public long outcomeBytes() {
-        return outcomeBytes;
+        return outcomes.resultBytes();
     }
 
     @Override
@@ -190,16 +231,18 @@ public final class DiskState implements DiskMachine {
         loaded = false;
         loads++;
         outbox.clear();
-        outcomes.clear();
+        outboxRows.clear();
+        outcomes = new DiskOutcomes();
         unwritten.clear();
-        applied = epoch = registration = registeredAt = 0;
+        applied = batchedBeyond = epoch = registration = registeredAt = 0;
         settledThrough = writtenThrough = abandonedThrough = memoryTableDroppedAt = 0;
-        outcomeBytes = outboxBytes = settledBytes = writtenBytes = 0;
+        outboxBytes = settledBytes = writtenBytes = 0;
         schema = new StoredSchema();
         formers = new FormerTables();
         changeLog = new ChangeLog();
         changesWrittenThrough = Version.ZERO;
         time = null;
+        site = null;
     }
 
     @Override
@@ -211,6 +254,7 @@ public final class DiskState implements DiskMachine {
     public void load(List<StoredRow> state) {
         check(state);
         unload();
+        List<StoredRow> unsettled = new ArrayList<>();
         for (StoredRow row : state) {
             ByteSource key = new ByteSource(row.key(), 1, row.key().length - 1);
             ByteSource value = new ByteSource(row.value());
@@ -221,15 +265,14 @@ public final class DiskState implements DiskMachine {
                 case DiskKeys.FORMER -> formers.load(key, value);
                 case DiskKeys.CHANGE_LOG -> changeLog.load(key, value);
                 case DiskKeys.TIME -> time = StoredTime.read(value);
-                case DiskKeys.OUTBOX -> enqueue(key.readLong(), (DiskCommand.Commit) DiskCommand.decode(row.value()));
-                case DiskKeys.OUTCOME ->
-                    remember(
-                            CallId.read(key),
-                            new Committed(
-                                    value.readVarLong(), value.readVarLong(), value.readVarLong(), value.readBytes()));
+                case DiskKeys.SITE -> site = SiteRecord.decode(row.value());
+                case DiskKeys.OUTBOX -> unsettled.add(row);
+                case DiskKeys.OUTCOME -> outcomes.loadRow(key, value);
+                case DiskKeys.OUTCOME_PAGE -> outcomes.loadPage(key, value);
                 default -> throw new MalformedException("the table store has a key of a later format");
             }
         }
+        unsettled.forEach(this::enqueue);
         writtenThrough = settledThrough;
         loaded = true;
     }
@@ -246,20 +289,14 @@ public final class DiskState implements DiskMachine {
                 registeredAt = index;
                 writeHead(effects);
             }
-            case DiskCommand.Commit commit
-            when current -> {
-                enqueue(index, commit);
-                effects.put(outboxKey(index), encoded);
-                if (commit.call().clientId() != 0) {
-                    putOutcome(commit.call(), new Committed(index, epoch, 0, commit.result()), effects);
-                }
-            }
+            case DiskCommand.Commit _, DiskCommand.Batch _
+            when current -> commit(index, command.commits(), encoded, effects);
             case DiskCommand.Settle settle
             when current -> {
-                settle.confirmed().forEach(call -> forget(call, effects));
+                settle.confirmed().forEach(call -> outcomes.forget(call, effects));
                 settle.abandoned()
-                        .forEach(call -> abandonedThrough = Math.max(abandonedThrough, forget(call, effects)));
-                settle.positions().forEach(position -> settleOldest(position, effects));
+                        .forEach(call -> abandonedThrough = Math.max(abandonedThrough, outcomes.forget(call, effects)));
+                settle.positions().forEach(position -> settleOldest(position, 0, effects));
                 if (!settle.confirmed().isEmpty() || !settle.abandoned().isEmpty()) {
                     formers.forgetUnneeded(this::firstToName, schema.get(), effects);
                 }
@@ -273,6 +310,17 @@ public final class DiskState implements DiskMachine {
                 formers.forgetUnneeded(this::firstToName, schema.get(), effects);
             }
             default -> {}
+        }
+    }
+
+    private void commit(long index, List<DiskCommand.Commit> commits, byte[] encoded, WriteBatch effects) {
+        OutboxRow row = new OutboxRow(diskIndexOf(index), index);
+        enqueue(row, commits);
+        effects.put(row.key(), encoded);
+        outcomes.add(row.firstIndex(), commits, epoch, effects);
+        if (commits.size() > 1) {
+            batchedBeyond += commits.size() - 1;
+            writeHead(effects);
         }
     }
 
@@ -305,10 +353,21 @@ public final class DiskState implements DiskMachine {
     public void reset(long index, long newEpoch, WriteBatch effects) {
         applied = index;
         long sureThrough = unpublishedThrough();
-        while (!outbox.isEmpty()) {
-            settleOldest(Version.END_OF_EPOCH + outbox.firstKey(), effects);
+        boolean keepsEarliest = schema.get().identities().isMigrated();
+        for (long earliest = sureThrough; !outbox.isEmpty(); ) {
+            Map.Entry<Long, DiskCommand.Commit> oldest = outbox.firstEntry();
+            // Commits are published in this order, and each takes a position of its own.
+            earliest = Math.max(earliest, oldest.getValue().time().position()) + 1;
+            settleOldest(Version.END_OF_EPOCH + oldest.getKey(), keepsEarliest ? earliest : 0, effects);
         }
         changeLog.onReset(settledThrough, sureThrough, newEpoch, effects);
+        if (site != null && site.phase() == SiteRecord.Phase.EMPTY && epoch < site.epoch()) {
+            // The IDs of the tables that it has dropped will be used again.
+            changeLog = changeLog.erase(effects);
+        } else if (Generations.isStandby(epoch) && !Generations.isStandby(newEpoch)) {
+            // A watcher has the other site's versions, and a standby's log has no old rows.
+            changeLog.distrustBefore(new Version(newEpoch, 0), effects);
+        }
         epoch = newEpoch;
         registeredAt = 0;
         writeHead(effects);
@@ -325,8 +384,8 @@ public final class DiskState implements DiskMachine {
 
     /** Takes a row of the outbox that was not loaded, and settles it as a reset would. No earlier one may be left. */
     void settleStored(StoredRow row, WriteBatch effects) {
-        long index = indexInOutbox(row);
-        enqueue(index, (DiskCommand.Commit) DiskCommand.decode(row.value()));
+        long index = OutboxRow.of(row.key()).entryIndex();
+        enqueue(row);
         reset(index, epoch, effects);
         written(index);
     }
@@ -336,16 +395,21 @@ public final class DiskState implements DiskMachine {
         Schema before = schema.get();
         long revision = Math.max(before.revision() + 1, number);
         // An id is an int, so it jumps to the time in seconds, and counts those from a later year.
-        int nextId =
-                Math.max(before.nextId() + SKIPPED_IDS, Math.clamp(number / 1000 - START_OF_2025, 0, HIGHEST_JUMP));
+        int seconds = Math.clamp(Generations.countOf(number) / 1000 - START_OF_2025, 0, HIGHEST_JUMP);
+        // A standby's ids are its primary's.
+        int nextId = Generations.isStandby(number) ? before.nextId() : Math.max(before.nextId() + SKIPPED_IDS, seconds);
         SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
         schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
         // A client may hold a version of the history that was given up.
         changeLog = changeLog.erase(effects);
         formers = formers.inEra(number, effects);
-        if (CredentialHold.put(before, "era-" + number, effects)) {
+        // A standby gets any lost revocation from its primary again, and could not take a confirmation.
+        boolean follows = site != null
+                && Generations.isStandby(number)
+                && !site.progress().isNone();
+        if (!follows && CredentialHold.put(before, "era-" + number, effects)) {
             // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
-            settledThrough = index;
+            settledThrough = diskIndexOf(index);
             writeHead(effects);
         }
     }
@@ -371,7 +435,7 @@ public final class DiskState implements DiskMachine {
     @Override
     public List<byte[]> rowsWrittenBy(byte[] command) {
         List<byte[]> keys = new ArrayList<>();
-        if (DiskCommand.decode(command) instanceof DiskCommand.Commit commit) {
+        for (DiskCommand.Commit commit : DiskCommand.decode(command).commits()) {
             for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
                 if (writes.onDisk()) {
                     keys.add(DiskKeys.row(writes.tableId(), writes.key()));
@@ -385,31 +449,46 @@ public final class DiskState implements DiskMachine {
     public long firstHeldBack(List<StoredRow> state) {
         return state.stream()
                 .filter(row -> row.key()[0] == StoreKeys.ENGINE && row.key()[1] == DiskKeys.OUTBOX)
-                .mapToLong(DiskState::indexInOutbox)
+                .mapToLong(row -> OutboxRow.of(row.key()).entryIndex())
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static long indexInOutbox(StoredRow row) {
-        return new ByteSource(row.key(), 2, Long.BYTES).readLong();
+    private void enqueue(StoredRow row) {
+        enqueue(OutboxRow.of(row.key()), DiskCommand.decode(row.value()).commits());
     }
 
-    private void enqueue(long index, DiskCommand.Commit commit) {
-        outbox.put(index, commit);
-        outboxBytes += commit.bytes();
+    /** The first commits of a stored batch may be settled already. */
+    private void enqueue(OutboxRow row, List<DiskCommand.Commit> commits) {
+        long index = row.firstIndex();
+        for (DiskCommand.Commit commit : commits) {
+            if (index > settledThrough) {
+                outbox.put(index, commit);
+                outboxBytes += commit.bytes();
+            }
+            index++;
+        }
+        outboxRows.put(index - 1, row);
     }
 
-    private void settleOldest(long position, WriteBatch effects) {
+    private void settleOldest(long position, long earliestPosition, WriteBatch effects) {
         Map.Entry<Long, DiskCommand.Commit> oldest = Objects.requireNonNull(outbox.pollFirstEntry());
         Version version = new Version(epoch, position);
         DiskCommand.Commit commit = requestVersions.stamp(oldest.getValue(), schema.get(), version);
         settledThrough = oldest.getKey();
         outboxBytes -= commit.bytes();
         settledBytes += commit.bytes();
-        effects.delete(outboxKey(settledThrough));
+        OutboxRow emptied = outboxRows.remove(settledThrough);
+        if (emptied != null) {
+            effects.delete(emptied.key());
+        }
+        commit = AuditTrail.withRow(commit, version);
         for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
             if (writes.onDisk()) {
                 writeRow(DiskKeys.row(writes.tableId(), writes.key()), writes.value(), effects);
+            }
+            if (writes.tableId() == TableRef.SITE.id()) {
+                onSiteWritten(Objects.requireNonNull(writes.value()), effects);
             }
         }
         changeLog.append(commit, version, expiryMillis(), effects);
@@ -417,9 +496,16 @@ public final class DiskState implements DiskMachine {
         if (commit.schemaChange() != null) {
             changeSchema(commit.schemaChange(), version, effects);
         }
-        Committed outcome = outcomes.get(commit.call());
-        if (outcome != null) {
-            putOutcome(commit.call(), new Committed(settledThrough, outcome.epoch, position, outcome.result), effects);
+        outcomes.settle(commit.call(), position, earliestPosition, effects);
+    }
+
+    /** A standby's rows have deadlines by its primary's time, so that is the time from which it goes on. */
+    private void onSiteWritten(byte[] row, WriteBatch effects) {
+        site = SiteRecord.decode(row);
+        effects.put(DiskKeys.state(DiskKeys.SITE).toByteArray(), row);
+        long millis = site.progress().expiryMillis();
+        if (Generations.isStandby(epoch) && millis != 0 && millis != expiryMillis()) {
+            storeTime(new StoredTime(millis, List.of(), false), effects);
         }
     }
 
@@ -452,53 +538,30 @@ public final class DiskState implements DiskMachine {
 
     /** No earlier commit needs the names that its columns had. */
     private long firstToName() {
-        return outcomes.values().stream().mapToLong(Committed::diskIndex).reduce(changeLog.startIndex(), Math::min);
+        return outcomes().values().stream().mapToLong(Committed::diskIndex).reduce(changeLog.startIndex(), Math::min);
     }
 
     /** The highest position in this epoch that an outcome got before the reset, or zero. */
     private long lastSettledOutcome() {
-        return outcomes.values().stream()
-                .filter(outcome -> outcome.epoch == epoch && outcome.position < Version.END_OF_EPOCH)
+        return outcomes().values().stream()
+                .filter(outcome -> outcome.epoch() == epoch && outcome.position() < Version.END_OF_EPOCH)
                 .mapToLong(Committed::position)
                 .max()
                 .orElse(0);
     }
 
-    private void putOutcome(CallId call, Committed outcome, WriteBatch effects) {
-        remember(call, outcome);
-        ByteSink value = new ByteSink().writeVarLong(outcome.diskIndex).writeVarLong(outcome.epoch);
-        effects.put(
-                outcomeKey(call),
-                value.writeVarLong(outcome.position)
-                        .writeVarLong(outcome.result.length)
-                        .toByteArrayWith(outcome.result));
-    }
-
-    private void remember(CallId call, Committed outcome) {
-        if (outcomes.put(call, outcome) == null) {
-            outcomeBytes += outcome.result.length;
-        }
-    }
-
-    /** Returns the index of the commit, or zero if it was forgotten already. */
-    private long forget(CallId call, WriteBatch effects) {
-        Committed outcome = outcomes.remove(call);
-        if (outcome == null) {
-            return 0;
-        }
-        outcomeBytes -= outcome.result.length;
-        effects.delete(outcomeKey(call));
-        return outcome.diskIndex;
-    }
-
     private void writeHead(WriteBatch effects) {
         unwritten.add(new Settling(
                 applied, settledThrough, settledBytes, changeLog.head().version()));
+        outcomes.writePages(effects);
         changeLog.writeHead(effects);
         schema.seal(effects);
         ByteSink head = new ByteSink().writeByte(FORMAT).writeVarLong(epoch);
         head.writeVarLong(registration).writeVarLong(registeredAt);
         head.writeVarLong(settledThrough).writeVarLong(abandonedThrough).writeVarLong(memoryTableDroppedAt);
+        if (batchedBeyond != 0) {
+            head.writeVarLong(batchedBeyond);
+        }
         effects.put(DiskKeys.state(DiskKeys.HEAD).toByteArray(), head.toByteArray());
     }
 
@@ -514,16 +577,7 @@ public final class DiskState implements DiskMachine {
         abandonedThrough = head.readVarLong();
         // A folder of release 0.1 lacks this field.
         memoryTableDroppedAt = head.hasRemaining() ? head.readVarLong() : 0;
-    }
-
-    private static byte[] outboxKey(long index) {
-        return DiskKeys.state(DiskKeys.OUTBOX).writeLong(index).toByteArray();
-    }
-
-    private static byte[] outcomeKey(CallId call) {
-        ByteSink key = DiskKeys.state(DiskKeys.OUTCOME);
-        call.write(key);
-        return key.toByteArray();
+        batchedBeyond = head.hasRemaining() ? head.readVarLong() : 0;
     }
 
     @Override

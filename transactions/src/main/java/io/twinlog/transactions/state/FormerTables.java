@@ -68,10 +68,6 @@ final class FormerTables {
     /** By a table's id, the last change of its columns whose definition has gone. */
     private final Map<Integer, Version> forgottenChanges = new TreeMap<>();
 
-    boolean areKept() {
-        return knownFrom != null;
-    }
-
     boolean areKeptThroughEras() {
         return throughEras;
     }
@@ -79,6 +75,11 @@ final class FormerTables {
     /** A history that an era gave up may have given out such a version. */
     boolean mayBeOfAnotherHistory(Version version) {
         return version.compareTo(columnsKnownFrom) < 0;
+    }
+
+    /** For a cluster that has had no era, and whose first commit is known here. Before that there were no tables. */
+    Version notBeforeFirstCommit(Version version) {
+        return mayBeOfAnotherHistory(version) ? columnsKnownFrom : version;
     }
 
     /** @param key what follows its kind */

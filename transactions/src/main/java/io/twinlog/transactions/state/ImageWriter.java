@@ -62,6 +62,9 @@ final class ImageWriter {
         if (next < images.count()) {
             return true;
         }
+        for (int i = Math.min(images.count(), PREFETCHED) - 1; i >= 0; i--) {
+            keys[i].set(NOTHING, 0, 0, RowKey.UNHASHED);
+        }
         access.leaveParts();
         return false;
     }
@@ -91,7 +94,10 @@ final class ImageWriter {
     }
 
     private void prefetch(int count) {
-        images.touch(chosen, count);
+        // A lone applier reads the images one after another, which the processor sees for itself.
+        if (appliers > 1) {
+            images.touch(chosen, count);
+        }
         for (int i = 0; i < count; i++) {
             int image = chosen[i];
             images.readKey(image, keys[i]);
@@ -113,6 +119,5 @@ final class ImageWriter {
         }
         way.releaseLatches();
         oldRowsEnds[images.sourceOf(image)] = oldRows.size();
-        key.set(NOTHING, 0, 0, RowKey.UNHASHED);
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * A row of {@link TableRef#NOTES} which says that some node may have served wrong rows of one kind of table. A watch of such a
- * table gets a gap where the row is written. Release 0.5 keeps the row and takes no notice of it.
+ * table gets a gap where the row is written.
  */
 public enum Invalidation {
     MEMORY(Storage.MEMORY, 1),

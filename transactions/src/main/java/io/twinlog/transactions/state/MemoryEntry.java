@@ -19,6 +19,9 @@ public final class MemoryEntry {
     /** From feature level 5: a publish that begins with its commit's time. */
     private static final int TIMED_PUBLISH = 0x40;
 
+    /** From feature level 7: the same, for a commit of a chain. */
+    private static final int CHAINED_PUBLISH = 0x41;
+
     public enum Kind {
         /** Starts a registration. The first of an epoch also gives the schema and the disk position to start from. */
         REGISTER,
@@ -30,7 +33,9 @@ public final class MemoryEntry {
         /** Gives a transaction that committed in the disk log its place in the serial order. */
         PUBLISH,
         /** Has every node take its checksums. It is the last record of its entry. */
-        MARK
+        MARK,
+        /** From feature level 7: says how far the disk log has settled, as each publish does too. */
+        SETTLED
     }
 
     private final ByteSource in;
@@ -42,6 +47,7 @@ public final class MemoryEntry {
     private long diskIndex;
     private long settledThrough;
     private long timeMillis;
+    private boolean isChained;
     private @Nullable SchemaChange schemaChange;
     private @Nullable DeleteCause cause;
     private int writes;
@@ -102,15 +108,22 @@ public final class MemoryEntry {
         out.setInt(lengthAt, new ByteSource(out.array(), lengthAt, Integer.BYTES).readInt() + bytes);
     }
 
-    public static void publish(ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit) {
-        if (commit.time().wallMillis() == 0) {
+    /** @param isChained whether it has shared a lock with another commit, and so is kept from watchers until it is settled */
+    public static void publish(
+            ByteSink out, long diskIndex, long settledThrough, DiskCommand.Commit commit, boolean isChained) {
+        if (commit.time().wallMillis() == 0 && !isChained) {
             out.writeByte(Kind.PUBLISH.ordinal());
         } else {
-            out.writeByte(TIMED_PUBLISH).writeVarLong(commit.time().wallMillis());
+            out.writeByte(isChained ? CHAINED_PUBLISH : TIMED_PUBLISH)
+                    .writeVarLong(commit.time().wallMillis());
         }
         out.writeVarLong(diskIndex).writeVarLong(settledThrough);
         SchemaChange.write(commit.schemaChange(), out);
         out.writeInt(commit.writes().length).writeRaw(commit.writes());
+    }
+
+    public static void settled(ByteSink out, long settledThrough) {
+        out.writeByte(Kind.SETTLED.ordinal()).writeVarLong(settledThrough);
     }
 
     public static void mark(ByteSink out, byte[] mark) {
@@ -121,7 +134,8 @@ public final class MemoryEntry {
         if (!in.hasRemaining()) {
             return false;
         }
-        if (in.array()[in.position()] == TIMED_PUBLISH) {
+        isChained = in.array()[in.position()] == CHAINED_PUBLISH;
+        if (isChained || in.array()[in.position()] == TIMED_PUBLISH) {
             in.skip(1);
             kind = Kind.PUBLISH;
             timeMillis = in.readVarLong();
@@ -145,6 +159,7 @@ public final class MemoryEntry {
             }
             case CONFIRM -> readCall();
             case MARK -> readPayload();
+            case SETTLED -> settledThrough = in.readVarLong();
             case CLOSE_SESSION -> clientId = in.readLong();
             case COMMIT -> {
                 readWrites();
@@ -237,6 +252,11 @@ public final class MemoryEntry {
 
     public long diskIndex() {
         return diskIndex;
+    }
+
+    /** Whether it publishes a commit of a chain. */
+    public boolean isChained() {
+        return isChained;
     }
 
     long settledThrough() {

@@ -2,6 +2,7 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Schema;
@@ -23,6 +24,7 @@ public final class MemoryState {
 
     private final Safepoint safepoint;
     private final HistoryId history;
+    private final boolean isStandby;
     private final MemoryTables tables;
     private final RowImages images;
     private final ImageWriter writer;
@@ -33,6 +35,8 @@ public final class MemoryState {
     private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
     private final CredentialChanges credentialChanges = new CredentialChanges();
     private volatile int featureLevel;
+    private volatile long clusterId;
+    private volatile boolean schemaConfirmed;
     private long registration;
     private String registeredNode = "";
     private LogWatermark committed = LogWatermark.START;
@@ -43,6 +47,7 @@ public final class MemoryState {
     public MemoryState(Safepoint safepoint, HistoryId history, long hashSeed, PublishedRows diskRows) {
         this.safepoint = safepoint;
         this.history = history;
+        this.isStandby = Generations.isStandby(history.epoch());
         this.tables = new MemoryTables(safepoint, hashSeed);
         this.images = new RowImages(tables);
         this.writer =
@@ -58,6 +63,21 @@ public final class MemoryState {
         }
     }
 
+    public void setClusterId(long id) {
+        if (clusterId != id) {
+            clusterId = id;
+        }
+    }
+
+    public long clusterId() {
+        return clusterId;
+    }
+
+    /** Whether this epoch is a standby's, or a fenced site's. */
+    public boolean isStandby() {
+        return isStandby;
+    }
+
     public int featureLevel() {
         return featureLevel;
     }
@@ -65,6 +85,15 @@ public final class MemoryState {
     /** False while some node may be too old to read what this feature level stores. */
     public boolean hasReached(int level) {
         return featureLevel >= level;
+    }
+
+    /** Whether the schema in use is known not to have come from one wrong disk. Only the lock manager finds out. */
+    public boolean isSchemaConfirmed() {
+        return schemaConfirmed;
+    }
+
+    public void confirmSchema() {
+        schemaConfirmed = true;
     }
 
     public ExpiryClock expiryClock() {
@@ -124,7 +153,12 @@ public final class MemoryState {
         return position;
     }
 
-    /** The position at the tail of the log. */
+    /** The last disk commit that is published, at the tail of the log. */
+    public long publishedDiskIndex() {
+        return publishedDiskIndex;
+    }
+
+    /** The schema at the tail of the log. */
     public Schema schema() {
         return schema;
     }

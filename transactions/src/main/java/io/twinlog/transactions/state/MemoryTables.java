@@ -2,6 +2,7 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
@@ -20,16 +21,23 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The memory tables of one epoch, by id. Every write leaves the old row in an undo sink: a length, then the bytes. */
 public final class MemoryTables {
+    private static final int SLOTS = 64;
+
     private final MemoryStore store;
     private final Safepoint safepoint;
     private volatile Quarantine quarantine = Quarantine.NONE;
     /** Every table and index, by its id. */
     private final Int2ObjectHashMap<MemoryTable> tables = new Int2ObjectHashMap<>();
+
+    // The newest table whose id ends in each few bits. Every read and write looks its table up, and most find it here.
+    private final int[] idsBySlot = new int[SLOTS];
+    private final @Nullable MemoryTable[] tablesBySlot = new MemoryTable[SLOTS];
 
     /** Each index, by its id. */
     private final Int2ObjectHashMap<Indexed> indexes = new Int2ObjectHashMap<>();
@@ -75,7 +83,8 @@ public final class MemoryTables {
     }
 
     public MemoryTable table(int id) {
-        return Objects.requireNonNull(tables.get(id));
+        int slot = id & (SLOTS - 1);
+        return Objects.requireNonNull(idsBySlot[slot] == id ? tablesBySlot[slot] : tables.get(id));
     }
 
     /** Null if it is not a memory table, or not yet or no longer there. */
@@ -186,11 +195,20 @@ public final class MemoryTables {
                 if (find(table.id()) == null) {
                     add(table.id(), create(table));
                 }
+                if (hasWholeNumbers(table)) {
+                    table(table.id()).packValues();
+                }
                 table.indexes().stream()
                         .filter(index -> index.state() != Index.State.FAILED && find(index.id()) == null)
                         .forEach(index -> addIndex(table, index));
             }
         }
+    }
+
+    /** Other columns would save too little for the time that packing takes. */
+    private static boolean hasWholeNumbers(Table table) {
+        return IntStream.range(table.keyColumns(), table.slotCount())
+                .anyMatch(slot -> table.columnAt(slot).type() == ColumnType.INT64);
     }
 
     private MemoryTable create(Table table) {
@@ -217,6 +235,7 @@ public final class MemoryTables {
                 store.drop(table(id));
                 indexIds.remove(table(id));
                 tables.remove(id);
+                idsBySlot[id & (SLOTS - 1)] = -1;
                 indexes.remove(id);
             }
         }
@@ -228,5 +247,7 @@ public final class MemoryTables {
 
     private void add(int id, MemoryTable table) {
         tables.put(id, table);
+        idsBySlot[id & (SLOTS - 1)] = id;
+        tablesBySlot[id & (SLOTS - 1)] = table;
     }
 }

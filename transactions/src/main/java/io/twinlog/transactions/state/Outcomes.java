@@ -33,6 +33,11 @@ public final class Outcomes {
     private final Map<String, Credential> credentials = new HashMap<>();
     private final Long2ObjectHashMap<ClientRecord> sessions = new Long2ObjectHashMap<>();
     private final NavigableMap<Long, Long> publishedPositions = new TreeMap<>();
+
+    // As far as its entries have told. A copy has neither, and no watch needs what came before one.
+    private long settledThrough;
+    private long lastChained;
+
     private long unconfirmedBytes;
     private long spareBytes;
 
@@ -70,6 +75,16 @@ public final class Outcomes {
         return Collections.unmodifiableNavigableMap(publishedPositions);
     }
 
+    /** The disk log has recorded the version of every commit up to this disk index. */
+    public long settledThrough() {
+        return settledThrough;
+    }
+
+    /** Whether a reset could still move a published commit of a chain. */
+    public boolean hasUnsettledChain() {
+        return lastChained > settledThrough;
+    }
+
     void apply(MemoryEntry record) {
         switch (record.kind()) {
             case REGISTER, MARK -> {}
@@ -77,7 +92,10 @@ public final class Outcomes {
                 open(
                         record.clientId(),
                         new ClientRecord(record.position(), new String(record.payload(), StandardCharsets.UTF_8)));
+            case SETTLED -> settledThrough = Math.max(settledThrough, record.settledThrough());
             case PUBLISH -> {
+                settledThrough = Math.max(settledThrough, record.settledThrough());
+                lastChained = record.isChained() ? record.diskIndex() : lastChained;
                 publishedPositions.headMap(record.settledThrough(), true).clear();
                 publishedPositions.put(record.diskIndex(), record.position());
             }

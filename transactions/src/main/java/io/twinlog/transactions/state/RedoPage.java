@@ -4,6 +4,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Version;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A stretch of the {@link ChangeLog}, as a backup gets it.
@@ -38,16 +39,24 @@ public record RedoPage(
         return head.write(out)
                 .writeVarLong(expiryMillis)
                 .writeList(records, RedoRecord::write)
+                // Release 0.7 reads no further.
+                .writeList(records, (record, to) -> to.writeString(record.credential()))
                 .toByteArray();
     }
 
     public static RedoPage decode(byte[] encoded) {
         ByteSource in = new ByteSource(encoded);
         return new RedoPage(
-                in.readBoolean(),
-                Version.read(in),
-                ChangePosition.read(in),
-                in.readVarLong(),
-                in.readList(RedoRecord::read));
+                in.readBoolean(), Version.read(in), ChangePosition.read(in), in.readVarLong(), readRecords(in));
+    }
+
+    private static List<RedoRecord> readRecords(ByteSource in) {
+        List<RedoRecord> records = in.readList(RedoRecord::read);
+        List<String> credentials = in.hasRemaining() ? in.readList(ByteSource::readString) : List.of();
+        return credentials.size() != records.size()
+                ? records
+                : IntStream.range(0, records.size())
+                        .mapToObj(i -> records.get(i).by(credentials.get(i)))
+                        .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.transactions.state;
 
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
@@ -19,16 +20,15 @@ public final class RequestVersions {
     private Schema knownSchema = Schema.EMPTY;
     private int tableId = -1;
 
-    /** Returns the commit itself if it has no such record. */
+    /** Returns the commit itself if it has no such record. Those of a standby have their versions from the primary. */
     public DiskCommand.Commit stamp(DiskCommand.Commit commit, Schema schema, Version version) {
-        int at = placeForVersion(commit, schema);
+        int at = Generations.isStandby(version.epoch()) ? -1 : placeForVersion(commit, schema);
         if (at < 0) {
             return commit;
         }
         byte[] stamped = commit.writes().clone();
         System.arraycopy(version.toBytes(), 0, stamped, at, Version.BYTES);
-        return new DiskCommand.Commit(
-                commit.registration(), commit.call(), commit.result(), commit.schemaChange(), stamped, commit.time());
+        return commit.withWrites(stamped);
     }
 
     public boolean isKeyed(DiskCommand.Commit commit, Schema schema) {

@@ -15,13 +15,42 @@ import java.util.List;
  * The schema in the table store. Release 0.2 keeps all of it in one row. From the first edit on, that row holds no table,
  * and each table has a row of its own, so that a change writes only what it changes.
  */
-final class StoredSchema {
+public final class StoredSchema {
     private Schema schema = Schema.EMPTY;
     private boolean inOneRow = true;
     private boolean sealed = true;
 
     Schema get() {
         return schema;
+    }
+
+    /** Its rows lie from here to {@link #endKey}, among no others. This is as long as a row's key, since a seat reads a table's id in it. */
+    public static byte[] firstKey() {
+        return DiskKeys.state((byte) (DiskKeys.SCHEMA - 1)).writeInt(-1).toByteArray();
+    }
+
+    public static byte[] endKey() {
+        return DiskKeys.state((byte) (DiskKeys.TABLE + 1)).toByteArray();
+    }
+
+    /** Reads all of its rows, in their order. */
+    public static Schema of(List<StoredRow> rows) {
+        StoredSchema stored = new StoredSchema();
+        for (StoredRow row : rows) {
+            check(row);
+            if (row.key()[1] == DiskKeys.SCHEMA) {
+                stored.load(row.value());
+            } else {
+                stored.loadTable(row.value());
+            }
+        }
+        return stored.get();
+    }
+
+    /** Whether the two have one revision, and yet are not the same. */
+    public static boolean differ(Schema one, Schema other) {
+        return one.revision() == other.revision()
+                && (one.nextId() != other.nextId() || !one.tables().equals(other.tables()));
     }
 
     /** Throws a {@link io.twinlog.protocol.MalformedException} if this is a row of the schema, and is damaged. */

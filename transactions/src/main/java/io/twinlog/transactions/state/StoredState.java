@@ -7,23 +7,32 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The epoch and the schema in a table store that no node is using, such as a backup's. */
 public final class StoredState {
     private final List<StoredRow> rows = new ArrayList<>();
     private @Nullable DiskState settling;
-    private final List<UnsettledCommit.Outline> outbox = new ArrayList<>();
+    private final NavigableMap<Long, UnsettledCommit.Outline> outbox = new TreeMap<>();
 
     /** Takes each row under {@link StoreKeys#ENGINE}, in order, and keeps little of them. */
     public void add(StoredRow row) {
         int kind = kindOf(row);
         if (kind == DiskKeys.HEAD || isOfSchema(row) || kind == DiskKeys.TIME || kind == DiskKeys.CHANGE_LOG) {
             rows.add(row);
-        } else if (kind == DiskKeys.OUTBOX && DiskCommand.decode(row.value()) instanceof DiskCommand.Commit commit) {
-            outbox.add(UnsettledCommit.Outline.of(commit));
+        } else if (kind == DiskKeys.OUTBOX) {
+            long index = OutboxRow.of(row.key()).firstIndex();
+            for (DiskCommand.Commit commit : DiskCommand.decode(row.value()).commits()) {
+                outbox.put(index++, UnsettledCommit.Outline.of(commit));
+            }
         }
+    }
+
+    private List<UnsettledCommit.Outline> unsettledIn(DiskState state) {
+        return List.copyOf(outbox.tailMap(state.settledThrough(), false).values());
     }
 
     /**
@@ -34,7 +43,9 @@ public final class StoredState {
     public void finish(StoredRow row, WriteBatch effects) {
         if (kindOf(row) == DiskKeys.OUTBOX) {
             settling().settleStored(row, effects);
-        } else if (kindOf(row) == DiskKeys.OUTCOME || kindOf(row) == DiskKeys.FORMER) {
+        } else if (kindOf(row) == DiskKeys.OUTCOME
+                || kindOf(row) == DiskKeys.OUTCOME_PAGE
+                || kindOf(row) == DiskKeys.FORMER) {
             effects.delete(row.key());
         }
     }
@@ -71,7 +82,7 @@ public final class StoredState {
     /** The oldest first. */
     public List<UnsettledCommit> unsettledCommits() {
         DiskState state = loaded();
-        return UnsettledCommit.allOf(outbox, state.changeLog().head(), state.schema());
+        return UnsettledCommit.allOf(unsettledIn(state), state.changeLog().head(), state.schema());
     }
 
     /** A new cluster must begin its own, since a watcher may have seen commits that these tables lack. */
@@ -79,11 +90,10 @@ public final class StoredState {
         var _ = loaded().changeLog().erase(effects);
     }
 
-    /** The same for a backup, which counts as the last one of a cluster that is restored from it. */
-    public void eraseChangeLogOfBackup(long takenMillis, WriteBatch effects) {
-        ChangeLog log = loaded().changeLog();
-        log.noteFullBackup(takenMillis);
-        var _ = log.erase(effects);
+    /** Also erases the times of backups, which {@link #eraseChangeLog} keeps. */
+    public void forgetBackups(WriteBatch effects) {
+        eraseChangeLog(effects);
+        rows.stream().filter(row -> kindOf(row) == DiskKeys.CHANGE_LOG).forEach(row -> effects.delete(row.key()));
     }
 
     /** A time that the clock by which rows expire had reached, if any was stored. */
@@ -105,8 +115,9 @@ public final class StoredState {
 
     /** With the changes of the commits that are not yet settled. */
     public Schema schema() {
-        Schema schema = loaded().schema();
-        for (UnsettledCommit.Outline commit : outbox) {
+        DiskState state = loaded();
+        Schema schema = state.schema();
+        for (UnsettledCommit.Outline commit : unsettledIn(state)) {
             schema = commit.applyTo(schema);
         }
         return schema;

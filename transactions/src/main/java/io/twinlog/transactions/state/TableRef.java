@@ -1,5 +1,6 @@
 package io.twinlog.transactions.state;
 
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Index;
@@ -25,6 +26,12 @@ public record TableRef(int id, boolean onDisk) {
 
     /** The tombstones that the schema has no room for. */
     public static final TableRef TOMBSTONES = new TableRef(3, true);
+
+    /** The {@link AuditTrail}. */
+    public static final TableRef AUDIT_TRAIL = new TableRef(StoreKeys.AUDIT_TRAIL_ID, true);
+
+    /** The {@link SiteRecord}. */
+    public static final TableRef SITE = new TableRef(5, true);
 
     public static TableRef of(Table table) {
         return new TableRef(table.id(), table.definition().storage() == Storage.DISK);

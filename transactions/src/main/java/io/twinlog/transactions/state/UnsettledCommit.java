@@ -5,6 +5,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,13 @@ public record UnsettledCommit(int stampedTableId, int checksum) {
     record Outline(long wallMillis, @Nullable SchemaChange schemaChange, List<LoggedCommit.Part> parts) {
         static Outline of(DiskCommand.Commit commit) {
             List<LoggedCommit.Part> parts = new ArrayList<>();
-            TableWrites.of(commit.writes()).forEach((tableId, writes) -> parts.add(writes.asPart(tableId)));
+            TableWrites.of(AuditTrail.withRow(commit, Version.ZERO).writes())
+                    .forEach((tableId, writes) -> parts.add(writes.asPart(tableId)));
             return new Outline(commit.time().wallMillis(), commit.schemaChange(), parts);
+        }
+
+        boolean writes(int tableId) {
+            return parts.stream().anyMatch(part -> part.tableId() == tableId);
         }
 
         Schema applyTo(Schema before) {
@@ -36,6 +42,10 @@ public record UnsettledCommit(int stampedTableId, int checksum) {
             timeMillis = commit.wallMillis != 0 ? commit.wallMillis : timeMillis;
             int stamped =
                     schema.find(KeyedRequests.ON_DISK.name()).map(Table::id).orElse(0);
+            // Release 0.7's backups know of one such table, and the audit trail's row has the version as its key.
+            stamped = commit.writes(TableRef.AUDIT_TRAIL.id()) && !commit.writes(stamped)
+                    ? TableRef.AUDIT_TRAIL.id()
+                    : stamped;
             all.add(new UnsettledCommit(stamped, checksumOf(timeMillis, commit.schemaChange, commit.parts, stamped)));
             schema = commit.applyTo(schema);
         }
@@ -54,7 +64,10 @@ public record UnsettledCommit(int stampedTableId, int checksum) {
         for (LoggedCommit.Part part : parts) {
             out.writeInt(part.tableId())
                     .writeInt(part.bytes())
-                    .writeInt(part.tableId() == stampedTableId ? 0 : part.checksum());
+                    .writeInt(
+                            part.tableId() == stampedTableId || part.tableId() == TableRef.AUDIT_TRAIL.id()
+                                    ? 0
+                                    : part.checksum());
         }
         return LoggedCommit.checksum(out.array(), 0, out.size());
     }

@@ -62,6 +62,15 @@ public final class Writes {
         return true;
     }
 
+    public int bytesLeft() {
+        return in.remaining();
+    }
+
+    /** Another cursor over those that it has yet to read. */
+    public Writes fork() {
+        return new Writes(rest());
+    }
+
     /** The bytes that it has yet to read. */
     ByteSource rest() {
         return new ByteSource(in.array(), in.position(), in.remaining());
@@ -126,7 +135,7 @@ public final class Writes {
         out.writeOptionalBytes(array(), oldValue, oldValueLength);
     }
 
-    boolean replacesDiskRow() {
+    public boolean replacesDiskRow() {
         return onDisk && oldValueLength != NONE;
     }
 

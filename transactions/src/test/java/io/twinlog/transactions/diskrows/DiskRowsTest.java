@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishes, settles, trims and fetches in random order, and compares every read with a plain map. */
@@ -154,7 +155,7 @@ class DiskRowsTest {
             rows.setBudget(10_000);
             DiskRows.Reader reader = rows.newReader();
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
-            IntStream.range(0, 2).forEach(_ -> rows.fillFilters(0, disk));
+            IntStream.range(0, 2).forEach(_ -> rows.scanAhead(0, disk));
             IntStream.rangeClosed(1, 50_000).forEach(key -> publish(rows, key, key, 1));
 
             int answered = IntStream.range(1, 100_000)
@@ -162,6 +163,56 @@ class DiskRowsTest {
                     .sum();
             assertThat(answered).isGreaterThan(49_000);
         }
+    }
+
+    @Test
+    void aColdCacheIsFilledByAScanThatNeverShowsAnOldRow() {
+        Random random = new Random(7);
+        int keys = 20_000;
+        try (DiskRows rows = new DiskRows(safepoint, 1, 16 << 20, 1 << 20)) {
+            fillStore(keys);
+            DiskRows.Reader reader = rows.newReader();
+            for (int step = 1; step <= 3 * keys; step++) {
+                if (step % 10 == 0) {
+                    publish(rows, step, random.nextInt(keys), random.nextBoolean() ? null : random.nextInt(100));
+                }
+                if (unsettled.size() > 100) {
+                    unsettled.remove().run();
+                }
+                readOrFetch(rows, reader, random.nextInt(keys));
+                rows.scanAhead(step * 10_000L, disk);
+                rows.poll(step * 10_000L, settled);
+            }
+            assertThat(rows.misses()).isLessThan(keys / 10);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000000, 16000000, 20000", "10000, 400000, 300000"})
+    void rareMissesStartNoScanAndAScanLeavesRoom(long nanosPerMiss, int budget, long mostCached) {
+        try (DiskRows rows = new DiskRows(safepoint, 1, budget, 3_000)) {
+            fillStore(20_000);
+            DiskRows.Reader reader = rows.newReader();
+            for (int step = 1; step <= 400; step++) {
+                readOrFetch(rows, reader, 20_000 - step);
+                rows.scanAhead(step * nanosPerMiss, disk);
+                rows.poll(step * nanosPerMiss, 0);
+            }
+            assertThat(rows.cacheBytes()).isBetween(10_000L, mostCached);
+        }
+    }
+
+    private void fillStore(int keys) {
+        for (long key = 0; key < keys; key++) {
+            store.put(DiskKeys.row(TABLE.id(), key(key)), new byte[] {1});
+            published.put(key, 1);
+        }
+    }
+
+    private void readOrFetch(DiskRows rows, DiskRows.Reader reader, long key) {
+        List<FetchRequest> missed = new ArrayList<>();
+        read(reader, key, false, new FetchedRows(), missed);
+        var _ = rows.accept(missed.stream().map(this::fetch).toList(), true);
     }
 
     @Test
@@ -206,9 +257,9 @@ class DiskRowsTest {
                 return !missed.isEmpty();
             };
             IntStream.range(0, 100).forEach(key -> accept(rows, TABLE.id(), key));
-            rows.fillFilters(0, disk);
+            rows.scanAhead(0, disk);
 
-            assertChangesAtASafepoint(mustFetch, () -> rows.fillFilters(0, disk));
+            assertChangesAtASafepoint(mustFetch, () -> rows.scanAhead(0, disk));
             assertChangesAtASafepoint(
                     mustFetch, () -> IntStream.range(100, 2000).forEach(table -> accept(rows, table, 1)));
         }
@@ -244,7 +295,7 @@ class DiskRowsTest {
         Map<Long, Integer> seen = new LinkedHashMap<>();
         ByteSink out = new ByteSink();
         if (scan) {
-            rows.range(TABLE.id(), key(key), null, false, 4, fetched, missed, _ -> {})
+            rows.range(TABLE.id(), key(key), null, false, null, 4, fetched, missed, _ -> {})
                     .scan(row ->
                             seen.put(((Value.Int64) Keys.decode(row.key()).getFirst()).value(), (int) row.value()[0])
                                     == null);

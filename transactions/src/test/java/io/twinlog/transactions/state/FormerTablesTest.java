@@ -123,7 +123,6 @@ class FormerTablesTest {
         write(effects -> state.beginEra(++index, 1000, effects));
         reset(1000);
 
-        assertThat(state.keepsFormerTables()).isFalse();
         assertThat(nameAt(25)).isEmpty();
     }
 

@@ -21,7 +21,7 @@ public final class CounterChecker {
     /** A reset raises the epoch by a few. An era lifts it to the time in milliseconds. */
     private static final long ERA_JUMP = 1_000;
     /** How many increments make up the last moment of an epoch. */
-    static final int LAST_MOMENT = 50;
+    private static final int LAST_MOMENT = 50;
 
     /** A memory counter starts again in each epoch. */
     private record Identity(Counter counter, long count, long epoch) {
@@ -88,8 +88,6 @@ public final class CounterChecker {
         private final Set<Identity> delivered = new HashSet<>();
         private Stamp through;
         private Stamp lastChange;
-        /** Whether the present watch has had no change yet. */
-        private boolean isNew = true;
 
         Replay(WatchRecord watch) {
             this.watch = watch;
@@ -102,13 +100,12 @@ public final class CounterChecker {
             require(event.through().compareTo(through) >= 0, "went back", event.through());
             switch (event) {
                 case WatchRecord.Changes batch -> hearChanges(batch);
-                case WatchRecord.Resumed _ -> isNew = true;
+                case WatchRecord.Resumed _ -> {}
                 case WatchRecord.Reset _ when onDisk -> requireAllUpTo(event.through());
                 case WatchRecord.Reset _ -> counts.clear();
                 case WatchRecord.Gap(Stamp end) -> {
                     Stamp next = Objects.requireNonNullElse(byVersion.higherKey(end), end);
-                    boolean startIsUnclear = isNew && watch.tables().size() == 1 && isJustBeforeAReset(through);
-                    require(!onDisk || startIsUnclear || areOfDifferentEras(lastChange, next), "had a gap", event);
+                    require(!onDisk || areOfDifferentEras(lastChange, next), "had a gap", event);
                     counts.clear();
                 }
             }
@@ -127,7 +124,6 @@ public final class CounterChecker {
                         "gave a change out of order",
                         change);
                 lastChange = stamp;
-                isNew = false;
                 long before = Objects.requireNonNullElse(counts.put(to.counter(), to.count()), change.oldCount());
                 require(
                         change.oldCount() == before && to.count() == before + 1,
@@ -135,11 +131,7 @@ public final class CounterChecker {
                         change);
                 delivered.add(new Identity(to));
                 Stamp told = versions.getOrDefault(new Identity(to), stamp);
-                // A watch of several tables goes by the later version.
-                require(
-                        told.compareTo(watch.after()) > 0 || watch.tables().size() > 1,
-                        "gave a change from before its start",
-                        change);
+                require(told.compareTo(watch.after()) > 0, "gave a change from before its start", change);
                 require(
                         told.equals(stamp) || wasMoved(told, stamp),
                         "gave another version than the writer's " + told,

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.checker.features.Increment.Counter;
 import io.twinlog.checker.features.Increment.Table;
 import io.twinlog.checker.history.Stamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -104,17 +102,14 @@ class CounterCheckerTest {
     }
 
     @Test
-    void aNewWatchOfOneTableMayHaveAGapOnlyFromTheLastMomentOfAnEpoch() {
+    void aNewWatchMayNeitherHaveAGapNorRepeatAChangeAtTheLastMomentOfAnEpoch() {
         WatchRecord.Event gap = new WatchRecord.Gap(new Stamp(2, 0));
+        List<Table> both = List.of(Table.DISK, Table.OTHER_DISK);
         assertThat(checkDisk(batch(ONE), new WatchRecord.Resumed(ONE.stamp()), gap))
-                .isEmpty();
-        assertThat(check(List.of(Table.DISK, Table.OTHER_DISK), 0, gap)).contains("had a gap");
-
-        List<Increment> many = new ArrayList<>(List.of(IN_MEMORY_AGAIN));
-        LongStream.rangeClosed(1, CounterChecker.LAST_MOMENT + 1)
-                .forEach(count -> many.add(raised(Table.DISK, count, 1, count)));
-        assertThat(new CounterChecker(many).check(new WatchRecord(List.of(Table.DISK), new Stamp(1, 0), List.of(gap))))
-                .hasSize(1);
+                .contains("had a gap");
+        assertThat(check(both, 0, gap)).contains("had a gap");
+        assertThat(check(both, 20, batch(raised(Table.DISK, 2, 1, Stamp.END_OF_EPOCH + 7))))
+                .contains("from before its start");
     }
 
     @Test

@@ -65,8 +65,8 @@ final class AgentRecorder implements Recorder {
         expect(operator.run("brokers", "init").code() == 0, "brokers init failed");
         // It is never reached, but has the connections counted.
         expect(operator.run("limits", "set", "1000000", "--tenant=" + TENANT).code() == 0, "limits set failed");
-        operator.addCredential("broker", "write:" + BrokerTables.DEFAULT + "_*");
-        db = operator.connect("broker");
+        operator.addCredential("fleet-operator", "write:" + BrokerTables.DEFAULT + "_*");
+        db = operator.connect("fleet-operator");
         devices = new Devices(db, BrokerTables.DEFAULT);
         agents = List.of(new Agent("east"), new Agent("west"));
         addUser();
@@ -253,13 +253,14 @@ final class AgentRecorder implements Recorder {
 
         Agent(String name) {
             this.name = name;
+            context.operator().addBroker(name);
             adapter = new Adapter(name, context::now);
             process = start();
         }
 
         private Process start() {
             Path socket = context.operator().file(name + ".sock");
-            Process started = context.operator().start("broker", "agent", "--broker=" + name, "--socket=" + socket);
+            Process started = context.operator().start(name, "agent", "--broker=" + name, "--socket=" + socket);
             context.stage().await(() -> adapter.attach(socket), "the agent " + name + " did not start");
             return started;
         }

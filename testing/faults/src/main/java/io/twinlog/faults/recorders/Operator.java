@@ -69,6 +69,16 @@ final class Operator implements AutoCloseable {
         expect(certificates == null || tryToAddCredential(name, rights), "could not add the credential " + name);
     }
 
+    /** Adds a credential with the broker's name. Does nothing in a cluster without credentials. */
+    void addBroker(String name) {
+        expect(
+                certificates == null
+                        || run("brokers", "add", name, "--to=" + tokenFile(name))
+                                        .code()
+                                == 0,
+                "could not add the broker " + name);
+    }
+
     boolean tryToAddCredential(String name, String rights) {
         return run("credentials", "add", name, rights, "--to=" + tokenFile(name))
                         .code()

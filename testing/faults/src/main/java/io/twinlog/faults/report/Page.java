@@ -64,11 +64,17 @@ public final class Page {
                 + new Chart("Latency, ms")
                         .line("p50", BLUE, latencies(run, Figures::p50Ms))
                         .line("p99", ORANGE, latencies(run, Figures::p99Ms))
-                        .line("disk and mixed p99", PURPLE, latencies(run, Figures::besideP99Ms))
+                        .line(
+                                "disk and mixed p99",
+                                PURPLE,
+                                latencies(run, one -> one.disk().p99Ms()))
                         .logarithmic(end, faults)
                 + new Chart("Longest time with no commit, ms")
                         .line("wave", BLUE, series(run, Figures::maxGapMs))
-                        .line("disk and mixed", PURPLE, series(run, Figures::besideMaxGapMs))
+                        .line(
+                                "disk and mixed",
+                                PURPLE,
+                                series(run, one -> one.disk().maxGapMs()))
                         .logarithmic(end, faults)
                 + new Chart("Epoch").line("", BLUE, steps(run.epochs(), end)).linear(end, faults);
         if (run.memory().isEmpty()) {

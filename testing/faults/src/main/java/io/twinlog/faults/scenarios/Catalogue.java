@@ -35,6 +35,7 @@ public final class Catalogue {
         groups.put("copies", CopyFaults.ALL);
         groups.put("seats", SeatChanges.ALL);
         groups.put("clocks", List.of(ClockJumps.with(libfaketime)));
+        groups.put("zones", ZoneFaults.ALL);
         groups.put("endurance", List.of(Churn.lasting(churnSeconds)));
     }
 
@@ -47,7 +48,7 @@ public final class Catalogue {
             case "short" -> select(SHORT);
             case "all" ->
                 select(groups.keySet().stream()
-                        .filter(group -> !group.equals("endurance"))
+                        .filter(group -> !List.of("zones", "endurance").contains(group))
                         .toList());
             default -> groups.containsKey(name) ? groups.get(name) : List.of(named(name));
         };
@@ -68,7 +69,7 @@ public final class Catalogue {
             scenarios.forEach(scenario -> lines.add("  %-26s%s".formatted(scenario.name(), scenario.summary())));
         });
         lines.add("short: " + String.join(" ", SHORT));
-        lines.add("all: every group but endurance");
+        lines.add("all: every group but zones and endurance");
         return lines;
     }
 }

@@ -2,7 +2,6 @@ package io.twinlog.faults.scenarios;
 
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
-import io.twinlog.bench.load.Figures;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.stage.LogTail;
 import io.twinlog.faults.stage.Stage;
@@ -35,7 +34,7 @@ final class Churn {
         long middle = peak(chronicle, stage.others(restarted), start + third, start + 2 * third);
         long last = peak(chronicle, stage.others(restarted), start + 2 * third, chronicle.now());
         double diskPause = chronicle.figuresSince(start).stream()
-                .mapToDouble(Figures::besideMaxGapMs)
+                .mapToDouble(one -> one.disk().maxGapMs())
                 .reduce(0, Math::max);
         long failovers = registration(stage) - registration;
         stage.note(

@@ -6,15 +6,18 @@ import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.LocalSecurity;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.measure.zones.ZoneNetwork;
+import io.twinlog.measure.zones.ZoneOptions;
 import io.twinlog.server.security.Certificates;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where the nodes run: each on a host of a private network, or all on loopback. Some hosts are spare. */
+/** Where the nodes run: each on a host of a private network, or all on loopback, where they may be in zones. Some hosts are spare. */
 public final class Site implements AutoCloseable {
     private static final int SPARE_HOSTS = 2;
     /** With the usual one, a joiner in a run of minutes would replay the log and never need a checkpoint. */
@@ -25,9 +28,10 @@ public final class Site implements AutoCloseable {
     private final List<NodeSpec> specs = new ArrayList<>();
     private final @Nullable PrivateNetwork network;
     private final @Nullable LocalSecurity security;
+    private final @Nullable ZoneNetwork zones;
     private final LocalCluster cluster;
 
-    public Site(Path folder, int seats, List<String> serverFlags, boolean tls) {
+    public Site(Path folder, int seats, List<String> serverFlags, boolean tls, ZoneOptions zoneOptions) {
         this.folder = folder.toAbsolutePath();
         names = IntStream.rangeClosed(1, seats + SPARE_HOSTS)
                 .mapToObj(number -> "n" + number)
@@ -40,11 +44,16 @@ public final class Site implements AutoCloseable {
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
                     .withJvmFlags(List.of(faultyDisk, "-ea:io.twinlog...")));
         }
-        security = tls ? LocalSecurity.create(this.folder, hostNames()) : null;
+        security = tls ? LocalSecurity.create(this.folder, zoneOptions.isOn() ? ZoneNetwork.HOSTS : hostNames()) : null;
         if (security != null) {
             addFlags(security.flags());
         } else if (network != null) {
             addFlags(List.of("--insecure"));
+        }
+        zones = zoneOptions.isOn() ? new ZoneNetwork(zoneOptions, specs, this.folder, security) : null;
+        if (zones != null) {
+            specs.clear();
+            specs.addAll(zones.nodes());
         }
         cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
     }
@@ -102,6 +111,10 @@ public final class Site implements AutoCloseable {
         return security == null ? null : security.files();
     }
 
+    public ZoneNetwork zones() {
+        return Objects.requireNonNull(zones, "the nodes are not in zones");
+    }
+
     public Path folder() {
         return folder;
     }
@@ -118,6 +131,9 @@ public final class Site implements AutoCloseable {
     @Override
     public void close() {
         cluster.close();
+        if (zones != null) {
+            zones.close();
+        }
         if (network != null) {
             network.close();
         }

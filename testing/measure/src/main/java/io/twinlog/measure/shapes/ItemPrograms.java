@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** A shape's transactions as prepared programs, and the reading of their results. */
 final class ItemPrograms {
@@ -138,6 +139,10 @@ final class ItemPrograms {
                 readers.add((_, result) -> require(result.row(absent).isEmpty(), "it found an account that is absent"));
                 return;
             }
+            if (read == DiskRead.PRESENT) {
+                IntStream.range(0, shape.accountsRead).forEach(this::expectAccount);
+                return;
+            }
             Columns name = with("name", argument((call, out) -> out.add(Names.name(call.account))));
             if (read == DiskRead.SCAN) {
                 RangeStep scan = steps.scan(Scan.of(tables.grants.name()).prefix(name));
@@ -148,14 +153,17 @@ final class ItemPrograms {
                 return;
             }
             RowStep account = steps.get(tables.accounts.name(), name).quiet();
-            if (read == DiskRead.PRESENT) {
-                account.expect(with("plan", argument((call, out) -> out.add(ItemRows.planOf(call.account)))));
-                return;
-            }
             RowStep plan = steps.get(tables.plans.name(), with("plan", account.column("plan")));
             readers.add((call, result) -> require(
                     result.row(plan).orElseThrow().getLong("quota") == Names.mix(ItemRows.planOf(call.account)),
                     "it found another account's plan"));
+        }
+
+        private void expectAccount(int step) {
+            Expression name = argument((call, out) -> out.add(Names.name(tables.accountAfter(call.account, step))));
+            Expression plan =
+                    argument((call, out) -> out.add(ItemRows.planOf(tables.accountAfter(call.account, step))));
+            steps.get(tables.accounts.name(), with("name", name)).quiet().expect(with("plan", plan));
         }
 
         private void put() {

@@ -41,6 +41,9 @@ enum NamedShape {
     COUNTER_MIXED(COUNTER, shape -> shape.mixedRate = 100),
     ALL_COUNT(PLAIN, shape -> shape.countingShare = 1),
     ALL_COUNT_MIXED(ALL_COUNT, shape -> shape.mixedRate = 100),
+    FOUR_READS(PRESENT_READ, shape -> shape.accountsRead = 4),
+    FOUR_READS_COUNTER(FOUR_READS, shape -> shape.countingShare = 0.5),
+    BURSTS(FOUR_READS_COUNTER, shape -> shape.burstHeight = 3),
     LEASED(PLAIN, shape -> shape.leased = true),
     LEASE_ENDS(LEASED, shape -> shape.leaseEndRate = 1),
     THOUSAND_CLIENTS(PLAIN, shape -> shape.clients = 1000);

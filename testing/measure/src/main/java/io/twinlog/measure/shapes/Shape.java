@@ -63,6 +63,9 @@ final class Shape {
 
     DiskRead diskRead = DiskRead.NONE;
 
+    /** How many accounts a {@link DiskRead#PRESENT} read takes. */
+    int accountsRead = 1;
+
     /** Whether there are too many accounts, and too large, for the nodes' caches. */
     boolean coldAccounts;
 
@@ -84,6 +87,9 @@ final class Shape {
 
     /** Leases a second that are granted and ended with no rows. */
     int leaseEndRate;
+
+    /** How many times the mean rate arrives in a burst. */
+    int burstHeight = 1;
 
     /** Zero for as many as the options say. */
     int clients;
@@ -151,11 +157,13 @@ final class Shape {
         addIf(parts, leased, "leased");
         addIf(parts, leaseEndRate > 0, "empty leases end");
         addIf(parts, diskRead != DiskRead.NONE, (coldAccounts ? "cold " : "") + words(diskRead) + " disk reads");
+        addIf(parts, accountsRead > 1, accountsRead + " in each call");
         addIf(parts, someScan, "a tenth also scan");
         addIf(parts, hotShare > 0, "%.0f%% Zipf".formatted(100 * hotShare));
         addIf(parts, oneKey, "one key");
         addIf(parts, countingShare > 0, "%.0f%% add to a counter of %d".formatted(100 * countingShare, counters));
         addIf(parts, mixedRate > 0, mixedRate + " mixed a second");
+        addIf(parts, burstHeight > 1, "bursts of " + burstHeight + " times the mean");
         addIf(parts, clients > 0, clients + " clients");
         return String.join(", ", parts) + "; "
                 + weights.entrySet().stream()

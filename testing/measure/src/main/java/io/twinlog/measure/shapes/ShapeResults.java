@@ -60,7 +60,8 @@ public final class ShapeResults {
             entry.getValue().forEach(report -> rates.add(Math.round(rate(report))));
             String base = choice.base();
             if (base != null) {
-                double ratio = Math.round(1000 * rate(median(name)) / Math.max(1, rate(median(base)))) / 1000.0;
+                double highest = choice.shape().burstHeight * rate(median(name));
+                double ratio = Math.round(1000 * highest / Math.max(1, rate(median(base)))) / 1000.0;
                 shape.put("base", base).put("ratio", ratio);
                 worstRatio = Math.min(worstRatio, ratio);
             }
@@ -74,9 +75,9 @@ public final class ShapeResults {
 
     public String toText() {
         ObjectNode json = toJson();
-        String columns = "%-22s %10s %10s %8s %9s %7s  %s%n";
-        StringBuilder text = new StringBuilder(
-                columns.formatted("shape", "tx/s", "worst run", "p99 ms", "CPU/100k", "B/item", "ratio"));
+        String columns = "%-22s %10s %10s %8s %9s %7s %7s %6s  %s%n";
+        StringBuilder text = new StringBuilder(columns.formatted(
+                "shape", "tx/s", "worst run", "p99 ms", "CPU/100k", "B/item", "driver", "steal", "ratio"));
         for (Map.Entry<String, JsonNode> entry : json.path("shapes").properties()) {
             JsonNode shape = entry.getValue();
             text.append(columns.formatted(
@@ -86,6 +87,10 @@ public final class ShapeResults {
                     "%.1f".formatted(shape.path("p99Ms").asDouble()),
                     shape.path("cpuSecondsPer100k").asText(),
                     shape.path("bytesPerItem").asText(),
+                    Math.max(
+                                    shape.path("lanePercent").asInt(),
+                                    shape.path("clientPercent").asInt()) + "%",
+                    shape.path("stealPercent").asText() + "%",
                     shape.has("base")
                             ? "%.2f of %s"
                                     .formatted(

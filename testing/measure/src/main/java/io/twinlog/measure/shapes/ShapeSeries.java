@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 /** Runs the chosen shapes in turn on one cluster: flat out, unless the options give another pace. */
 public final class ShapeSeries {
     private static final int USUAL_SECONDS = 20;
+    private static final double BURST_P99_MS = 25;
 
     private final Map<String, Choice> chosen;
     private final int rounds;
@@ -48,6 +49,18 @@ public final class ShapeSeries {
         return results;
     }
 
+    /** Flat out there are no bursts, so a shape that has them searches for the highest rate instead. */
+    private RunOptions paceOf(Shape shape) {
+        if (shape.burstHeight == 1 || !run.peak) {
+            return run;
+        }
+        RunOptions search = new RunOptions();
+        search.findMax = true;
+        search.p99Ms = BURST_P99_MS;
+        search.seconds = run.seconds;
+        return search;
+    }
+
     private Report runOne(
             Shape shape, Supplier<Options> cluster, DoubleSupplier nodeCpuSeconds, Consumer<String> progress) {
         try (ShapeWorkload workload = ShapeWorkload.load(cluster, shape, options, progress)) {
@@ -56,12 +69,16 @@ public final class ShapeSeries {
             }
             run.warmUp(workload, progress);
             double cpuBefore = nodeCpuSeconds.getAsDouble();
-            Figures figures = run.measure(workload, run.peak ? _ -> {} : progress);
+            RunOptions pace = paceOf(shape);
+            Figures figures = pace.measure(workload, pace.peak ? _ -> {} : progress);
             double cpuSeconds = nodeCpuSeconds.getAsDouble() - cpuBefore;
             progress.accept("timed   " + figures.summary());
             Report report = Report.afterChecking(workload, figures, progress);
-            if (cpuSeconds > 0 && !run.findMax && figures.committed() > 0) {
+            if (cpuSeconds > 0 && !pace.findMax && figures.committed() > 0) {
                 report.notes().put("cpuSecondsPer100k", Math.round(cpuSeconds * 1e7 / figures.committed()) / 100.0);
+            }
+            if (shape.burstHeight > 1) {
+                report.notes().put("burstPerSecond", Math.round(shape.burstHeight * figures.committedPerSecond()));
             }
             if (!shape.oneKey) {
                 report.notes()

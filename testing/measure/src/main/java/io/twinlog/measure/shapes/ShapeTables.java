@@ -127,6 +127,11 @@ final class ShapeTables {
         }
     }
 
+    /** Another account for each step from 0 on. They are as unevenly used as the first. */
+    int accountAfter(int account, int step) {
+        return (account + step * Math.max(1, options.users / shape.accountsRead)) % options.users;
+    }
+
     void drop(Twinlog db) {
         all().forEach(table -> db.tables().drop(table.name()));
     }

@@ -95,6 +95,7 @@ final class ShapeWorkload implements Workload {
         double scale = Math.max(1, given.devices / (double) LoadOptions.USUAL_DEVICES);
         options.devices = (int) Math.min(given.devices, scale * MOST_LIVE_BYTES / bytesPerItem);
         options.hotShare = shape.hotShare;
+        options.burstHeight = Math.max(given.burstHeight, shape.burstHeight);
         options.oneKey = shape.oneKey;
         options.brokers = shape.clients > 0 ? shape.clients : given.brokers;
         if (shape.coldAccounts) {

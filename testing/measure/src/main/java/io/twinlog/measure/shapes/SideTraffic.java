@@ -7,6 +7,7 @@ import static io.twinlog.client.Terms.value;
 import io.twinlog.bench.load.Call;
 import io.twinlog.bench.load.Clients;
 import io.twinlog.bench.load.Findings;
+import io.twinlog.bench.load.Flow;
 import io.twinlog.bench.load.Traffic;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
@@ -59,8 +60,8 @@ final class SideTraffic implements Traffic {
     }
 
     @Override
-    public boolean isBeside() {
-        return true;
+    public Flow flow() {
+        return Flow.DISK;
     }
 
     private final class Mixed extends Call {

@@ -59,6 +59,8 @@ class ShapesOnClusterTest {
         Shape shape = new Shape();
         List.of(Operation.values()).forEach(operation -> shape.weights.put(operation, 10));
         shape.diskRead = read;
+        shape.accountsRead = 4;
+        shape.burstHeight = 3;
         shape.ordered = read.ordinal() % 2 == 0;
         shape.orderedChildren = read.ordinal() > 2;
         shape.sharedKeyBytes = 8;

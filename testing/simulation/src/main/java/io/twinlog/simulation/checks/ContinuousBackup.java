@@ -5,7 +5,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.transactions.state.BackupProgress;
@@ -64,7 +63,7 @@ public final class ContinuousBackup {
     }
 
     private void readThrough(Version until) {
-        if (stopped || db.protocolVersion() < Wire.RELEASE_0_6_VERSION) {
+        if (stopped) {
             pollLater();
             return;
         }

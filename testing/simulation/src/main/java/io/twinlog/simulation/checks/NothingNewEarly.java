@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * past a seat. What that release reads is written out here, apart from the code that is checked.
  */
 public final class NothingNewEarly implements SimulatedNode.Observer {
-    private static final int OLD_LEVEL = FeatureLevel.RELEASE_0_5;
+    private static final int OLD_LEVEL = FeatureLevel.LOWEST_LIVE;
     private static final int LAST_MESSAGE_KIND = 19;
-    private static final int LAST_QUESTION = 4;
+    private static final int LAST_QUESTION = 5;
     private static final int CONSENSUS = 0;
     private static final int LAST_CONSENSUS_KIND = 13;
     private static final int ENGINE_NOTE = 2;
@@ -33,12 +33,11 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
     private static final int CHECKSUM_NOTE = 0xFF;
     private static final int LAST_COPY_FLAG = 3;
     private static final int LAST_RECORD_KIND = 6;
-    private static final int LAST_HIDDEN_TABLE = 2;
+    private static final int LAST_HIDDEN_TABLE = 3;
     private static final int ENGINE_COMMAND = 0;
     private static final int LAST_DISK_ENTRY_KIND = 2;
-    private static final int LAST_COMMAND_KIND = 4;
-    private static final String ENGINE_KEYS = "hstbocwp";
-    private static final byte SCHEMA_KEY = 's';
+    private static final int LAST_COMMAND_KIND = 7;
+    private static final String ENGINE_KEYS = "hstbocwpl";
     private static final byte[] ENTRIES_START = {1};
     private static final byte[] ENTRIES_END = {2};
 
@@ -72,21 +71,18 @@ public final class NothingNewEarly implements SimulatedNode.Observer {
         // A node that has just started has yet to read the level from its disk.
         if (Math.min(level, highestLevel(life.machine())) <= OLD_LEVEL) {
             checkDiskLog(life);
+            expect(!life.node().disk().schema().identities().isMigrated(), "the schema was migrated");
             life.machine()
                     .tableDisk()
                     .rows()
                     .subMap(new byte[] {StoreKeys.ENGINE}, new byte[] {StoreKeys.ROWS})
+                    .keySet()
                     .forEach(NothingNewEarly::checkStored);
         }
     }
 
-    private static void checkStored(byte[] key, byte[] value) {
+    private static void checkStored(byte[] key) {
         expect(ENGINE_KEYS.indexOf(key[1]) >= 0, "a new kind of key was stored");
-        if (key[1] == SCHEMA_KEY) {
-            ByteSource schema = new ByteSource(value);
-            schema.readVarLong();
-            expect(schema.readVarInt() >= Schema.FIRST_TABLE_ID, "a new form of the schema was stored");
-        }
     }
 
     @Override

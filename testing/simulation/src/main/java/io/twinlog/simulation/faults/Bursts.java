@@ -1,5 +1,6 @@
 package io.twinlog.simulation.faults;
 
+import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.World;
 import io.twinlog.workload.Scheduler;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
  */
 public final class Bursts implements Scheduler {
     private final World world;
+    private final Dice dice;
     private final long length;
     private final List<Runnable> held = new ArrayList<>();
     private long period;
@@ -18,6 +20,7 @@ public final class Bursts implements Scheduler {
 
     public Bursts(World world, long period, long length) {
         this.world = world;
+        this.dice = world.diceFor("bursts");
         this.period = period;
         this.length = length;
         repeat();
@@ -46,7 +49,7 @@ public final class Bursts implements Scheduler {
     /** Starts a burst now, or makes the present one longer. */
     void stir() {
         openUntil = Math.max(openUntil, world.now() + length);
-        held.forEach(task -> world.after(world.dice().nextLong(length / 2), task));
+        held.forEach(task -> world.after(dice.nextLong(length / 2), task));
         held.clear();
     }
 

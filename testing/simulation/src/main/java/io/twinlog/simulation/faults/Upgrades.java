@@ -21,7 +21,7 @@ public final class Upgrades {
         this.dice = dice;
         this.operator = operator;
         this.old = List.copyOf(dice.some(cluster.nodes(), dice.pick(0, 0, 0, 0, 0, 0, 0, 1, 2, 99)));
-        old.forEach(node -> install(FeatureLevel.RELEASE_0_5, node));
+        old.forEach(node -> install(FeatureLevel.LOWEST_LIVE, node));
     }
 
     /** Upgrades most of the old nodes within this time. */

@@ -27,6 +27,7 @@ import io.twinlog.simulation.schema.ExpiringRows;
 import io.twinlog.simulation.schema.KeyedWrites;
 import io.twinlog.simulation.schema.LinkedRows;
 import io.twinlog.simulation.schema.SchemaChurn;
+import io.twinlog.simulation.schema.TopicRows;
 import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.Trace;
 import io.twinlog.simulation.world.World;
@@ -71,6 +72,7 @@ public final class SeededRun {
     private final @Nullable KeyedWrites keyedWrites;
     private final @Nullable LinkedRows linkedRows;
     private final @Nullable ExpiringRows expiringRows;
+    private final @Nullable TopicRows topicRows;
     private final @Nullable ContinuousBackup backup;
 
     private boolean churns;
@@ -110,6 +112,7 @@ public final class SeededRun {
         expiringRows = hasExpiry(seed) ? new ExpiringRows(cluster, bursts, dice.fork()) : null;
         keyedWrites = hasExpiry(seed) ? new KeyedWrites(cluster, bursts, dice.fork()) : null;
         linkedRows = hasLinkedRows(seed) ? new LinkedRows(cluster, bursts, dice.fork()) : null;
+        topicRows = hasTopics(seed) ? new TopicRows(cluster, bursts, dice.fork()) : null;
         backup = hasBackup(seed)
                 ? new ContinuousBackup(
                         cluster, () -> churns, !changeRetention(seed).equals(ChangeRetention.DEFAULT))
@@ -134,6 +137,11 @@ public final class SeededRun {
     /** Another seed in eight has rows that expire, and keyed requests, which rest on them. */
     static boolean hasExpiry(long seed) {
         return seed % 8 == 1;
+    }
+
+    /** Another has queries and watches by topic. */
+    static boolean hasTopics(long seed) {
+        return seed % 8 == 3;
     }
 
     /** Another has transactions that read ahead. */
@@ -315,6 +323,9 @@ public final class SeededRun {
         }
         if (linkedRows != null) {
             linkedRows.finish();
+        }
+        if (topicRows != null) {
+            topicRows.check();
         }
         if (expiringRows != null) {
             expiringRows.check();

@@ -26,7 +26,6 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Condition.Relation;
 import io.twinlog.protocol.program.Expression;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.schema.Model.Item;
 import io.twinlog.simulation.schema.Move.Success;
 import io.twinlog.simulation.world.Dice;
@@ -225,7 +224,7 @@ final class Moves {
     }
 
     Move count(boolean byIndex) {
-        if (db.protocolVersion() >= Wire.RELEASE_0_6_VERSION && dice.nextBoolean()) {
+        if (dice.nextBoolean()) {
             return select(byIndex);
         }
         long group = dice.nextInt(GROUPS);

@@ -53,7 +53,7 @@ public final class SchemaChurn {
         this.world = world;
         this.db = db.withTimeout(TIMEOUT);
         this.scheduler = scheduler;
-        this.dice = world.dice().fork();
+        this.dice = world.diceFor("schema churn");
         this.recordsMayBeDropped = recordsMayBeDropped;
         this.wereFull = wereFull;
         this.model = new Model();

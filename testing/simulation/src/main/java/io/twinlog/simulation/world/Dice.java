@@ -14,6 +14,11 @@ public final class Dice implements RandomGenerator {
         random = new SplittableRandom(seed);
     }
 
+    static Dice named(long seed, String name) {
+        return new Dice(
+                name.chars().asLongStream().reduce(seed, (mixed, letter) -> new Dice(mixed).nextLong() + letter));
+    }
+
     @Override
     public long nextLong() {
         return random.nextLong();

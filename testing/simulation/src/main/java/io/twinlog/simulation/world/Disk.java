@@ -23,6 +23,8 @@ public final class Disk {
     }
 
     private final World world;
+    final Dice writeDice;
+    private final Dice readDice;
     private final List<WriteBatch> unsynced = new ArrayList<>();
     private final List<Image> setAside = new ArrayList<>();
     private final List<Image> kept = new ArrayList<>();
@@ -44,8 +46,10 @@ public final class Disk {
     private Predicate<byte[]> spoiled = _ -> false;
     private int checkpointPartBytes = 1 << 20;
 
-    public Disk(World world) {
+    public Disk(World world, String name) {
         this.world = world;
+        this.writeDice = world.diceFor(name + " writes");
+        this.readDice = world.diceFor(name + " reads");
     }
 
     static NavigableMap<byte[], byte[]> noRows() {
@@ -215,7 +219,7 @@ public final class Disk {
 
     /** Keeps a prefix of the unsynced batches: often none, often all. */
     void loseUnsynced() {
-        int kept = world.dice().pick(0, unsynced.size(), world.dice().nextInt(unsynced.size() + 1));
+        int kept = writeDice.pick(0, unsynced.size(), writeDice.nextInt(unsynced.size() + 1));
         if (kept < unsynced.size()) {
             world.trace().note("a crash loses {} unsynced batches", unsynced.size() - kept);
         }
@@ -236,12 +240,24 @@ public final class Disk {
     }
 
     long flushTime() {
-        return world.dice().between(longestFlush / 10, longestFlush + slowness);
+        return flushTime(writeDice);
+    }
+
+    long unsyncedWriteTime() {
+        return accessTime(writeDice);
+    }
+
+    long readTime() {
+        return accessTime(readDice);
+    }
+
+    private long flushTime(Dice dice) {
+        return dice.between(longestFlush / 10, longestFlush + slowness);
     }
 
     /** Most reads and unsynced writes touch only a cache; a few take as long as a flush. */
-    long accessTime() {
-        return world.dice().chance(0.1) ? flushTime() : world.dice().between(1, 100) * Time.MICROSECOND;
+    private long accessTime(Dice dice) {
+        return dice.chance(0.1) ? flushTime(dice) : dice.between(1, 100) * Time.MICROSECOND;
     }
 
     boolean writesHung() {

@@ -8,6 +8,7 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.transactions.state.DiskKeys;
 import java.nio.charset.StandardCharsets;
@@ -75,7 +76,7 @@ public final class DiskStore implements Store {
     private void startWriting() {
         if (!writing && !queue.isEmpty()) {
             writing = true;
-            later(disk.accessTime(), disk::writesHung, this::writeGroup);
+            later(disk.unsyncedWriteTime(), disk::writesHung, this::writeGroup);
         }
     }
 
@@ -86,13 +87,13 @@ public final class DiskStore implements Store {
             report(Fault.WRITE_FAILED, NO_SPACE);
         } else if (disk.isFull()) {
             // A write that is reported as failed may have got through.
-            group.subList(0, world.dice().nextInt(group.size() + 1)).forEach(job -> job.change.run());
+            group.subList(0, disk.writeDice.nextInt(group.size() + 1)).forEach(job -> job.change.run());
             failAsFull();
             return;
         }
         group.forEach(job -> job.change.run());
         boolean sync = group.stream().anyMatch(Job::sync);
-        later(sync ? disk.flushTime() : disk.accessTime(), disk::writesHung, () -> {
+        later(sync ? disk.flushTime() : disk.unsyncedWriteTime(), disk::writesHung, () -> {
             if (sync) {
                 disk.sync();
             }
@@ -138,14 +139,34 @@ public final class DiskStore implements Store {
         read(() -> Optional.of(page(disk.rows(), from, to, maxRows, maxBytes)).filter(_ -> brief), done);
     }
 
+    @Override
+    public void sift(byte[] from, byte[] to, Sieve sieve, int maxRows, int maxBytes, Consumer<Page> done) {
+        read(() -> page(disk.rows(), from, to, sieve, maxRows, maxBytes), disk.scanTime(), done);
+    }
+
     private static Page page(NavigableMap<byte[], byte[]> all, byte[] from, byte[] to, int maxRows, int maxBytes) {
+        return page(all, from, to, null, maxRows, maxBytes);
+    }
+
+    private static Page page(
+            NavigableMap<byte[], byte[]> all,
+            byte[] from,
+            byte[] to,
+            @Nullable Sieve sieve,
+            int maxRows,
+            int maxBytes) {
+        boolean descends = Store.descends(from, to);
+        byte[] bound = null;
         List<StoredRow> rows = new ArrayList<>();
         long bytes = 0;
-        var range = Store.descends(from, to) ? all.subMap(to, from).reversed() : all.subMap(from, to);
+        var range = descends ? all.subMap(to, from).reversed() : all.subMap(from, to);
         for (Map.Entry<byte[], byte[]> row : range.entrySet()) {
-            if (rows.size() >= maxRows || bytes >= maxBytes) {
+            if (bound != null && Sieve.isSkipped(row.getKey(), row.getKey().length, bound, descends)) {
+                continue;
+            } else if (rows.size() >= maxRows || bytes >= maxBytes) {
                 return new Page(rows, true);
             }
+            bound = sieve == null ? null : sieve.skipFrom(row.getKey(), descends);
             rows.add(new StoredRow(row.getKey().clone(), row.getValue().clone()));
             bytes += row.getKey().length + row.getValue().length;
         }
@@ -159,13 +180,13 @@ public final class DiskStore implements Store {
     /** A read looks at the disk at one moment and is reported at a later one, so it may be both too new and stale. */
     private <T> void read(Supplier<T> look, long extraNanos, Consumer<T> done) {
         if (!unreadable) {
-            readStep(disk.accessTime(), () -> {
+            readStep(disk.readTime(), () -> {
                 T seen = look.get();
                 if (seen instanceof Page page && page.rows().stream().anyMatch(row -> disk.isSpoiled(row.key()))) {
                     fail(Fault.CORRUPT, "block checksum mismatch");
                     return;
                 }
-                readStep(disk.accessTime() + extraNanos, () -> task.deliver(() -> done.accept(seen)));
+                readStep(disk.readTime() + extraNanos, () -> task.deliver(() -> done.accept(seen)));
             });
         }
     }
@@ -277,7 +298,7 @@ public final class DiskStore implements Store {
                 return;
             }
             if (disk.isFull()) {
-                if (world.dice().nextBoolean()) {
+                if (disk.writeDice.nextBoolean()) {
                     change.run();
                 }
                 unreadable = true;

@@ -17,6 +17,7 @@ public final class Host {
     private final Uplink uplink;
     private final Uplink downlink;
     private String address;
+    private int zone;
     private boolean powered = true;
     private double clockRate = 1;
     private long rateSetAt;
@@ -32,8 +33,8 @@ public final class Host {
         this.name = name;
         this.number = number;
         this.address = name + ":7100";
-        this.uplink = new Uplink(world);
-        this.downlink = new Uplink(world);
+        this.uplink = new Uplink(world, name + " uplink");
+        this.downlink = new Uplink(world, name + " downlink");
     }
 
     public String name() {
@@ -46,6 +47,15 @@ public final class Host {
 
     void setAddress(String changed) {
         address = changed;
+    }
+
+    /** One of the network's {@link Network#zones}, and at first number 0. */
+    public int zone() {
+        return zone;
+    }
+
+    public void setZone(int number) {
+        zone = number;
     }
 
     public Uplink uplink() {

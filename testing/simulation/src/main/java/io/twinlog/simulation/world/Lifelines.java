@@ -21,6 +21,7 @@ final class Lifelines {
 
     private final Network network;
     private final World world;
+    private final Dice dice;
     private final Host host;
     private final BiConsumer<Long, LifelineEnd> onEnded;
     private final Set<Long> watched = new HashSet<>();
@@ -30,6 +31,7 @@ final class Lifelines {
         this.network = network;
         this.world = network.world();
         this.host = host;
+        this.dice = world.diceFor(host + " lifelines");
         this.onEnded = onEnded;
     }
 
@@ -37,7 +39,7 @@ final class Lifelines {
         if (!watched.add(process)) {
             return;
         }
-        world.after(network.delay() + network.delay(), () -> {
+        world.after(network.signal(host, target, dice) + network.signal(target, host, dice), () -> {
             PeerPort port = target.peerPort();
             boolean blocked =
                     network.isCut(host, target) || network.isCut(target, host) || network.isRejected(host, target);
@@ -53,9 +55,9 @@ final class Lifelines {
     void onDeath() {
         for (Line line : List.copyOf(accepted)) {
             if (!host.powered()) {
-                end(line, world.dice().between(0, KEEP_ALIVE), ABRUPT, ABRUPT);
+                end(line, dice.between(0, KEEP_ALIVE), ABRUPT, ABRUPT);
             } else {
-                boolean blurred = line.proxy.endsConnections() && world.dice().nextBoolean();
+                boolean blurred = line.proxy.endsConnections() && dice.nextBoolean();
                 end(line, 0, ORDERLY, blurred ? ORDERLY : ABRUPT);
             }
         }
@@ -77,7 +79,7 @@ final class Lifelines {
     }
 
     private Close anyClose() {
-        return world.dice().nextBoolean() ? ORDERLY : ABRUPT;
+        return dice.nextBoolean() ? ORDERLY : ABRUPT;
     }
 
     /** A FIN is sent again until it arrives, and a reset only once. */
@@ -92,7 +94,7 @@ final class Lifelines {
     }
 
     private void deliver(Line line, long delay, Close first, Close second) {
-        world.after(delay + network.delay(), () -> {
+        world.after(delay + network.signal(host, line.watcher.host, dice), () -> {
             line.watcher.watched.remove(line.process);
             line.watcher.onEnded.accept(line.process, new LifelineEnd(!line.proxy.rewritesAddresses(), first, second));
         });

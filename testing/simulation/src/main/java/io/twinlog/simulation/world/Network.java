@@ -1,5 +1,6 @@
 package io.twinlog.simulation.world;
 
+import io.twinlog.zones.Zones;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ public final class Network {
     private static final long SHORTEST_DELAY = 20 * Time.MICROSECOND;
 
     private final World world;
+    private final Dice zoneDice;
     private final Map<String, Host> hostsByAddress = new HashMap<>();
     private final List<BitSet> cutsFrom = new ArrayList<>();
     private final List<BitSet> rejectionsFrom = new ArrayList<>();
@@ -29,9 +31,11 @@ public final class Network {
     private final BitSet stoppedProxies = new BitSet();
     private List<Runnable> waitingForHeal = new ArrayList<>();
     private Weather weather = Weather.FAIR;
+    private Zones zones = new Zones(1, 0, 0);
 
     public Network(World world) {
         this.world = world;
+        this.zoneDice = world.diceFor("zones");
     }
 
     public Host addHost(String name) {
@@ -56,6 +60,15 @@ public final class Network {
 
     public void setWeather(Weather newWeather) {
         weather = newWeather;
+    }
+
+    /** Their delays come on top of the weather's. At first there is one zone, which adds none. */
+    public void setZones(Zones newZones) {
+        zones = newZones;
+    }
+
+    public Zones zones() {
+        return zones;
     }
 
     /** Silently stops what one host sends to another. */
@@ -126,8 +139,18 @@ public final class Network {
         return hostsByAddress.get(address);
     }
 
-    long delay() {
-        return world.dice().between(SHORTEST_DELAY, weather.longestDelay);
+    long delay(Dice dice) {
+        return dice.between(SHORTEST_DELAY, weather.longestDelay);
+    }
+
+    /** How long the links between the hosts' zones take for bytes that are sent now. */
+    long cross(Host from, Host to, long bytes) {
+        return zones.carry(from.zone(), to.zone(), bytes, world.now(), zoneDice) - world.now();
+    }
+
+    /** The delay of a packet of the kernel's own, such as one that opens or closes a connection. */
+    long signal(Host from, Host to, Dice dice) {
+        return delay(dice) + cross(from, to, 0);
     }
 
     public Weather weather() {

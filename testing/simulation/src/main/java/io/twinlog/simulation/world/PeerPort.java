@@ -4,9 +4,11 @@ import io.twinlog.ports.Lane;
 import io.twinlog.ports.PeerNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,8 @@ public final class PeerPort implements PeerNetwork {
     private final class Link {
         private final String address;
         private final Host target;
+        private final Dice connectionDice;
+        private final Map<Lane, Dice> laneDice = new EnumMap<>(Lane.class);
         private final long[] lastArrival = new long[LANES];
         private @Nullable PeerPort peer;
         private long nextAttempt;
@@ -129,6 +133,10 @@ public final class PeerPort implements PeerNetwork {
         Link(String address, Host target) {
             this.address = address;
             this.target = target;
+            this.connectionDice = world.diceFor(task.host() + " link to " + target);
+            for (Lane lane : Lane.values()) {
+                laneDice.put(lane, world.diceFor(task.host() + " " + lane + " to " + target));
+            }
         }
 
         Host caller() {
@@ -146,7 +154,7 @@ public final class PeerPort implements PeerNetwork {
 
         private void hold(Lane lane, byte[] message) {
             if (roomToHold < 0) {
-                roomToHold = world.dice().pick(0, 0, 4, 100);
+                roomToHold = connectionDice.pick(0, 0, 4, 100);
                 network.afterHeal(() -> roomToHold = -1);
             }
             if (roomToHold > 0) {
@@ -160,15 +168,16 @@ public final class PeerPort implements PeerNetwork {
                     || !target.downlink().passes(message.length)) {
                 return;
             }
-            Dice dice = world.dice();
+            Dice dice = Objects.requireNonNull(laneDice.get(lane));
             Network.Weather weather = network.weather();
             if (dice.chance(weather.repeats())) {
-                straggle(message.clone());
+                straggle(message.clone(), dice);
             }
             if (dice.chance(weather.stragglers())) {
-                straggle(message);
+                straggle(message, dice);
             } else if (!dice.chance(weather.loss())) {
-                long delay = network.delay()
+                long delay = network.delay(dice)
+                        + network.cross(task.host(), target, message.length)
                         + Math.max(
                                 task.host().uplink().carry(message.length),
                                 target.downlink().carry(message.length));
@@ -178,13 +187,13 @@ public final class PeerPort implements PeerNetwork {
             }
         }
 
-        private void straggle(byte[] message) {
-            world.after(world.dice().spread(Time.MILLISECOND, LATEST_STRAGGLER), () -> arrive(message));
+        private void straggle(byte[] message, Dice dice) {
+            world.after(dice.spread(Time.MILLISECOND, LATEST_STRAGGLER), () -> arrive(message));
         }
 
         private void arrive(byte[] message) {
             // A process that dies may have sent only some of its last messages.
-            boolean neverLeft = !task.alive() && world.dice().nextBoolean();
+            boolean neverLeft = !task.alive() && connectionDice.nextBoolean();
             if (neverLeft || network.host(address) == null || !target.powered() || network.isCut(task.host(), target)) {
                 return;
             }
@@ -220,7 +229,7 @@ public final class PeerPort implements PeerNetwork {
         /** Word from the other host's kernel, which arrives in order. */
         private void answer(Consumer<Listener> news) {
             if (!network.isCut(target, task.host())) {
-                lastAnswer = Math.max(lastAnswer, world.now() + network.delay());
+                lastAnswer = Math.max(lastAnswer, world.now() + network.signal(target, task.host(), connectionDice));
                 world.at(lastAnswer, () -> tell(news));
             }
         }

@@ -15,13 +15,17 @@ public final class Socket {
         void onClosed();
     }
 
+    /** @param due when it has crossed the links between zones */
+    private record Piece(byte[] bytes, long due) {}
+
     private static final byte[] END = new byte[0];
     private static final long RETRANSMIT_PAUSE = 200 * Time.MILLISECOND;
 
     private final Network network;
     private final World world;
+    private final Dice dice;
     private final Task owner;
-    private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
+    private final ArrayDeque<Piece> unsent = new ArrayDeque<>();
     private Socket other = this;
     private @Nullable Reader reader;
     private boolean closed;
@@ -30,7 +34,8 @@ public final class Socket {
     private long stalledUntil;
     private long unsentBytes;
 
-    private Socket(Network network, Task owner) {
+    private Socket(Network network, Task owner, Dice dice) {
+        this.dice = dice;
         this.network = network;
         this.world = network.world();
         this.owner = owner;
@@ -47,8 +52,13 @@ public final class Socket {
     public static void connect(
             Network network, Task caller, String address, Consumer<Socket> opened, Runnable refused) {
         Host target = network.host(address);
-        network.world().after(network.delay() + network.delay(), () -> {
-            if (target == null || !caller.alive() || !target.powered()) {
+        Dice dice = network.world().diceFor(caller.host() + " socket to " + address);
+        if (target == null) {
+            return;
+        }
+        long handshake = network.signal(caller.host(), target, dice) + network.signal(target, caller.host(), dice);
+        network.world().after(handshake, () -> {
+            if (!caller.alive() || !target.powered()) {
                 return;
             }
             if (network.isCut(caller.host(), target) || network.isCut(target, caller.host())) {
@@ -60,8 +70,8 @@ public final class Socket {
                 caller.deliver(refused);
                 return;
             }
-            Socket near = new Socket(network, caller);
-            Socket far = new Socket(network, server);
+            Socket near = new Socket(network, caller, dice.fork());
+            Socket far = new Socket(network, server, dice.fork());
             near.other = far;
             far.other = near;
             server.deliver(() -> acceptor.accept(far));
@@ -120,11 +130,11 @@ public final class Socket {
     }
 
     private void enqueue(byte[] bytes) {
-        unsent.add(bytes);
+        unsent.add(new Piece(bytes, world.now() + network.cross(owner.host(), other.owner.host(), bytes.length)));
         unsentBytes += bytes.length;
         if (!sending) {
             sending = true;
-            world.after(network.delay() + owner.host().uplink().carry(bytes.length), this::send);
+            world.after(network.delay(dice) + owner.host().uplink().carry(bytes.length), this::send);
         }
     }
 
@@ -133,7 +143,7 @@ public final class Socket {
         if (world.now() < stalledUntil) {
             world.at(stalledUntil, this::send);
         } else if (network.isCut(owner.host(), target)) {
-            network.afterHeal(() -> world.after(network.delay(), this::send));
+            network.afterHeal(() -> world.after(network.delay(dice), this::send));
         } else if (!target.powered() && !closed) {
             world.after(RETRANSMIT_PAUSE, this::send);
         } else if (!other.owner.alive()) {
@@ -147,13 +157,18 @@ public final class Socket {
 
     private void deliverSome() {
         while (!unsent.isEmpty()) {
-            byte[] bytes = unsent.remove();
-            if (bytes.length > 1 && world.dice().chance(0.02)) {
-                int cut = world.dice().nextInt(1, bytes.length);
-                unsent.addFirst(Arrays.copyOfRange(bytes, cut, bytes.length));
+            long due = unsent.element().due;
+            if (world.now() < due) {
+                world.at(due, this::send);
+                return;
+            }
+            byte[] bytes = unsent.remove().bytes;
+            if (bytes.length > 1 && dice.chance(0.02)) {
+                int cut = dice.nextInt(1, bytes.length);
+                unsent.addFirst(new Piece(Arrays.copyOfRange(bytes, cut, bytes.length), due));
                 unsentBytes -= cut;
                 other.receive(Arrays.copyOf(bytes, cut));
-                world.after(network.delay(), this::send);
+                world.after(network.delay(dice), this::send);
                 return;
             }
             unsentBytes -= bytes.length;

@@ -15,6 +15,7 @@ public final class Task implements Clock {
     private static final long LONGEST_SLEEP = 3600 * Time.SECOND;
 
     private final World world;
+    private final Dice dice;
     private final Host host;
     private final long clockOrigin;
     private final long lostAtStart;
@@ -43,8 +44,9 @@ public final class Task implements Clock {
     Task(World world, Host host) {
         this.world = world;
         this.host = host;
+        this.dice = world.diceFor(host + " scheduler");
         this.lostAtStart = host.lostNanos();
-        this.clockOrigin = world.dice().spread(1, 1_000_000 * Time.SECOND);
+        this.clockOrigin = dice.spread(1, 1_000_000 * Time.SECOND);
     }
 
     /** Starts the loop. The poll ends each pass, and returns how long the loop may sleep. */
@@ -111,7 +113,7 @@ public final class Task implements Clock {
     public void resume() {
         if (alive && paused) {
             paused = false;
-            if (world.dice().nextBoolean()) {
+            if (dice.nextBoolean()) {
                 // The loop may see that time has passed before it sees what arrived meanwhile.
                 pass(0);
             }
@@ -152,7 +154,7 @@ public final class Task implements Clock {
 
     private void wake() {
         if (nextPass == NEVER && !paused) {
-            nextPass = freeAt() + world.dice().between(Time.MICROSECOND, longestWakeUp);
+            nextPass = freeAt() + dice.between(Time.MICROSECOND, longestWakeUp);
             world.at(nextPass, () -> {
                 nextPass = NEVER;
                 pass(arrived.size());
@@ -175,7 +177,7 @@ public final class Task implements Clock {
             arrived.remove().run();
         }
         long sleep = host.timeToCount(Math.clamp(poll.getAsLong(), 0, LONGEST_SLEEP));
-        alarmWanted = world.now() + sleep + world.dice().between(Time.MICROSECOND, longestWakeUp);
+        alarmWanted = world.now() + sleep + dice.between(Time.MICROSECOND, longestWakeUp);
         setAlarm();
     }
 

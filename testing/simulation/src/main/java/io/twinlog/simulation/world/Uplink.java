@@ -27,13 +27,15 @@ public final class Uplink {
     private static final long SLOWEST_RESEND = 200 * Time.MILLISECOND;
 
     private final World world;
+    private final Dice dice;
     private Condition condition = Condition.PERFECT;
     private long busyUntil;
     private long carriedBytes;
     private boolean dropsFullPackets;
 
-    Uplink(World world) {
+    Uplink(World world, String name) {
         this.world = world;
+        this.dice = world.diceFor(name);
     }
 
     public void set(Condition newCondition) {
@@ -59,10 +61,10 @@ public final class Uplink {
     long carry(long bytes) {
         carriedBytes += bytes;
         busyUntil = Math.max(busyUntil, world.now()) + bytes * Time.SECOND / condition.bytesPerSecond();
-        boolean lost = condition.loss() > 0 && world.dice().chance(condition.loss());
+        boolean lost = condition.loss() > 0 && dice.chance(condition.loss());
         long wait = busyUntil - world.now();
         return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE))
                 + condition.delay()
-                + (lost ? world.dice().between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
+                + (lost ? dice.between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
     }
 }

@@ -1,6 +1,8 @@
 package io.twinlog.simulation.world;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
@@ -17,6 +19,8 @@ public final class World {
     }
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Map<String, Dice> families = new HashMap<>();
+    private final long seed;
     private final Dice dice;
     private final Trace trace;
     private long now;
@@ -25,6 +29,7 @@ public final class World {
     private long fingerprint;
 
     public World(long seed, Trace trace) {
+        this.seed = seed;
         this.dice = new Dice(seed);
         this.trace = trace;
     }
@@ -33,8 +38,18 @@ public final class World {
         return now;
     }
 
+    /** The dice of the test or the run that drives this world. No simulated component throws them. */
     public Dice dice() {
         return dice;
+    }
+
+    /**
+     * New dice for one component. They depend only on the seed, the name and how many had that name before, so an added
+     * read or message changes no choice of another component.
+     */
+    public Dice diceFor(String component) {
+        return families.computeIfAbsent(component, name -> Dice.named(seed, name))
+                .fork();
     }
 
     public Trace trace() {

@@ -33,8 +33,8 @@ final class ToyNode {
     ToyNode(ToyCluster all, String name) {
         this.all = all;
         this.host = all.network.addHost(name);
-        this.logDisk = new Disk(all.world);
-        this.tableDisk = new Disk(all.world);
+        this.logDisk = new Disk(all.world, name + " log disk");
+        this.tableDisk = new Disk(all.world, name + " table disk");
         tableDisk.setCheckpointPartBytes(64);
     }
 
@@ -63,7 +63,7 @@ final class ToyNode {
         memory = new ToyMemory(all.ledger);
         proposeAt = 0;
         cluster = new Cluster(
-                settings, new Ports(task, all.world.dice().fork(), port, logStore, tableStore), disk, memory);
+                settings, new Ports(task, all.world.diceFor(host + " node"), port, logStore, tableStore), disk, memory);
         task.onDeath(cluster::close);
         port.listen(cluster);
         logStore.listen(cluster);

@@ -47,7 +47,11 @@ class AppliersTest extends EngineScenario {
         for (byte[] cursor = new byte[0];
                 cursor != null;
                 cursor = parts.getLast().next()) {
-            engine.readCopy(cursor, parts::add);
+            int before = parts.size();
+            byte[] from = cursor;
+            follower.life().task().deliver(() -> engine.readCopy(from, parts::add));
+            assertThat(cluster.world().runUntil(() -> parts.size() > before, Time.SECOND))
+                    .isTrue();
         }
 
         engine.clear(new HistoryId(engine.epoch(), 1), 1);

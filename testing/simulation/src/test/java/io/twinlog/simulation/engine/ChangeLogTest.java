@@ -10,7 +10,6 @@ import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.FeatureLevel;
@@ -261,7 +260,6 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-new-watch-repeats-a-moved-commit", failsWith = "Gap")
     void norDoesItGetAGap() {
         assertThat(resumeAfterAnOvertakenCommit().words()).containsExactly("Reset", "b");
     }
@@ -279,12 +277,18 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-watch-from-the-start-gets-a-needless-gap", failsWith = "the names for a prefix")
     void norDoesOneWhosePrefixNamesSeveralColumns() {
         reset();
         assertThat(await(db.tables().asOfAsync(DISK, new Version(1, 0))))
                 .as("the names for a prefix")
                 .isPresent();
+    }
+
+    @Test
+    @KnownBug(journal = "a-watch-from-the-start-gets-a-needless-gap", failsWith = "the names for a prefix")
+    void evenIfTheClusterBeganAtLevel6() {
+        restartWith(3, FeatureLevel.RELEASE_0_7);
+        norDoesOneWhosePrefixNamesSeveralColumns();
     }
 
     @Test
@@ -452,8 +456,6 @@ class ChangeLogTest extends EngineScenario {
         assertFails(db.watchAsync(List.of(DISK, MEMORY), null, _ -> {}), ErrorCode.BAD_REQUEST, "memory table");
         assertFails(db.watchAsync(List.of(DISK, OTHER), null, _ -> {}), ErrorCode.NO_SUCH_TABLE, OTHER);
         assertFails(db.watchAsync(List.of(DISK), new Version(9, 9), _ -> {}), ErrorCode.BAD_REQUEST, "future");
-        restartWith(3, FeatureLevel.RELEASE_0_5);
-        assertFails(db.watchAsync(List.of(DISK), null, _ -> {}), ErrorCode.INCOMPATIBLE, "level 5");
     }
 
     @Test
@@ -740,38 +742,5 @@ class ChangeLogTest extends EngineScenario {
         assertThat(watch(db, start, "fresh").words()).containsExactly("Reset");
         assertThat(watch(db, dropped, MEMORY).words()).containsExactly("Reset");
         assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended");
-    }
-
-    @Test
-    @KnownBug(journal = "a-forgotten-drop-is-assumed", failsWith = "Ended")
-    void norDoTheyBelowLevel6() {
-        restartWith(3, FeatureLevel.RELEASE_0_6);
-        Version start = write("before", DISK);
-        makeAndDrop(257, 0);
-        create(counters(diskTable(OTHER)));
-        cluster.runFor(2 * KEPT_SECONDS * SECOND);
-        reset();
-
-        assertThat(watch(db, start, OTHER).words()).containsExactly("Gap", "Reset");
-    }
-
-    @Test
-    void aDropThatLevel5ForgotIsNotHidden() {
-        restartWith(3, FeatureLevel.RELEASE_0_6);
-        Version start = write("before", DISK);
-        await(db.tables().dropAsync(MEMORY));
-        makeAndDrop(257, 0);
-        cluster.nodes()
-                .forEach(node -> node.setSettings(new NodeSettings(
-                        node.settings().cluster().withHighestLevel(FeatureLevel.HIGHEST), settings())));
-        reset();
-        cluster.runFor(10 * SECOND);
-        Version upgraded = write("later", DISK);
-        makeAndDrop(257, 0);
-        create(counters(TableBuilder.memoryTable(MEMORY)));
-        reset();
-
-        assertThat(watch(db, start, MEMORY).words()).containsExactly("Gap", "Ended");
-        assertThat(watch(db, upgraded, MEMORY).words()).containsExactly("Reset");
     }
 }

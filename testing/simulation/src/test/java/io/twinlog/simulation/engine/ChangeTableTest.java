@@ -22,7 +22,6 @@ import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
-import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.node.leader.ChangeRetention;
@@ -40,6 +39,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.schema.WideTables;
 import io.twinlog.simulation.world.Task;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -360,9 +360,8 @@ class ChangeTableTest extends EngineScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, false", "4, true", "5, false"})
-    void itHasThemThoughTheNodeThatItReadsFromIsFrozen(int level, boolean retryRefusals) {
-        restartWith(3, level);
+    @ValueSource(booleans = {false, true})
+    void itHasThemThoughTheNodeThatItReadsFromIsFrozen(boolean retryRefusals) {
         putOneAndAHundredCents();
         SimulatedNode reader = follower();
         connectAnew(
@@ -374,10 +373,9 @@ class ChangeTableTest extends EngineScenario {
         assertThat(row.getLong("count")).isOne();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void andThoughNoNodeAnswersForAWhile(int level) {
-        restartWithAShortChangeLog(level);
+    @Test
+    void andThoughNoNodeAnswersForAWhile() {
+        restartWithAShortChangeLog();
         assertThat(answerWhoseNamesAreOutOfReach(3 * SECOND, true).getLong("count"))
                 .isOne();
     }
@@ -388,19 +386,18 @@ class ChangeTableTest extends EngineScenario {
                 .isOne();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void butIsUnreadableIfTheLockManagerHasForgottenThemToo(int level) {
-        restartWithAShortChangeLog(level);
+    @Test
+    void butIsUnreadableIfTheLockManagerHasForgottenThemToo() {
+        restartWithAShortChangeLog();
         Row row = answerWhoseNamesAreOutOfReach(70 * SECOND, true);
 
         assertThatThrownBy(() -> row.getLong("count")).hasMessageContaining("its rows cannot be read");
     }
 
     /** A restarted node knows former names for as long as its change log has their commits. */
-    private void restartWithAShortChangeLog(int level) {
+    private void restartWithAShortChangeLog() {
         settings = settings.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
-        restartWith(3, level);
+        restartWith(3, FeatureLevel.HIGHEST);
     }
 
     @Test
@@ -460,27 +457,17 @@ class ChangeTableTest extends EngineScenario {
         await(db.tables().schemaAsync());
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, and back", "5, was changed"})
-    void aLostAnswerIsNotReadWithTheWrongNamesIfTheyWereTradedAndTradedBack(int level, String why) {
-        restartWith(3, level);
+    @Test
+    void aLostAnswerIsNotReadWithTheWrongNamesIfTheyWereTradedAndTradedBack() {
         Row row = answerLostBetweenTwoTrades(() -> {
-            crowdOutFormerTables();
+            WideTables.crowdOutFormerTables(cluster);
             reset();
         });
-        assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining(why);
+        assertThatThrownBy(() -> row.getLong("data")).hasMessageContaining("was changed");
     }
 
     @Test
-    void norIsOneInANewEra() {
-        restartWith(3, FeatureLevel.RELEASE_0_6);
-        Row row = answerLostBetweenTwoTrades(this::beginEra);
-
-        assertThatThrownBy(() -> row.value("data")).hasMessageContaining("was changed");
-    }
-
-    @Test
-    void fromLevel6ItHasTheRightOnesThere() {
+    void inANewEraItHasTheRightOnes() {
         Row row = answerLostBetweenTwoTrades(() -> {
             cluster.runFor(SECOND);
             beginEra();
@@ -512,7 +499,7 @@ class ChangeTableTest extends EngineScenario {
     void aLostAnswerOfAnUnchangedTableIsReadWhateverTheNodesHaveForgotten(boolean inNewEra) {
         await(increment(db, "a", DISK));
         Row row = lostAnswer(DISK, () -> {
-            crowdOutFormerTables();
+            WideTables.crowdOutFormerTables(cluster);
             reset();
             if (inNewEra) {
                 beginEra();
@@ -553,21 +540,18 @@ class ChangeTableTest extends EngineScenario {
         assertThat(row.getLong("count")).isOne();
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, count", "5, was changed"})
-    void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes(int level, String why) {
-        restartWith(3, level);
-        Row row = answerLostOverARenameAndAReset(this::crowdOutFormerTables);
+    @Test
+    void aLostAnswerWhoseNamesNoNodeRemembersIsNotReadWithTheWrongOnes() {
+        Row row = answerLostOverARenameAndAReset(() -> WideTables.crowdOutFormerTables(cluster));
         assertThatThrownBy(() -> row.getLong("count"))
                 .isInstanceOf(IllegalStateException.class)
-                .hasMessageContainingAll("the call succeeded", why);
+                .hasMessageContainingAll("the call succeeded", "was changed");
     }
 
     @ParameterizedTest
-    @CsvSource({"4, false", "4, true", "5, false", "5, true"})
-    void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(int level, boolean knewTheTable) {
-        restartWith(3, level);
-        Row row = answerLostOverUnheardNames(knewTheTable, this::crowdOutFormerTables);
+    @ValueSource(booleans = {false, true})
+    void norIsOneWhoseTableOrColumnsItsClientHadNotHeardOf(boolean knewTheTable) {
+        Row row = answerLostOverUnheardNames(knewTheTable, () -> WideTables.crowdOutFormerTables(cluster));
         assertThatThrownBy(() -> row.value(knewTheTable ? "one" : "count")).hasMessageContaining("the call succeeded");
     }
 
@@ -600,10 +584,8 @@ class ChangeTableTest extends EngineScenario {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aLostAnswerKeepsItsNamesOverAReset(int level) {
-        restartWith(3, level);
+    @Test
+    void aLostAnswerKeepsItsNamesOverAReset() {
         assertThat(answerLostOverARenameAndAReset(() -> {}).getLong("count")).isOne();
     }
 
@@ -619,17 +601,6 @@ class ChangeTableTest extends EngineScenario {
             reset();
         });
         assertThat(row.getLong("count")).isOne();
-    }
-
-    /** Drops more definitions than the table store keeps. */
-    private void crowdOutFormerTables() {
-        Twinlog other = cluster.connect();
-        TableBuilder wide = diskTable("wide").key("id", STRING);
-        many(250, column -> wide.column("c".repeat(120) + column, STRING));
-        for (int round = 0; round < 20; round++) {
-            await(other.tables().createAsync(wide.build()));
-            await(other.tables().dropAsync("wide"));
-        }
     }
 
     private Row answerLostOverARenameAndAReset(Runnable between) {

@@ -14,6 +14,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
 import io.twinlog.ports.FeatureLevel;
@@ -136,9 +137,26 @@ class CollapseTest extends EngineScenario {
         assertThat(share).as("the share of the peak").isGreaterThan(0.9);
     }
 
-    /** About half of all orders of events fall short. */
+    /** The backlog could be served within its timeouts, but every later call would wait behind it. */
     @Test
-    @KnownBug(journal = "cold-reads-fall-short-of-their-peak", failsWith = "the share of the peak")
+    void allIsNormalASecondAfterAnOverloadOfTwiceThePeak() {
+        kind = Kind.MEMORY_WRITES;
+        clients = many(6, number -> connect(number).withTimeout(Duration.ofSeconds(10)));
+        cluster.nodes().forEach(node -> node.setNanosPerRow(8 * MICROSECOND));
+        double peak = peakPerSecond();
+        offer(2 * peak, 8);
+        assertThat(answered / 8.0).as("the rate in the overload").isGreaterThan(0.9 * peak);
+        offer(peak / 3, 1);
+        countedFrom = cluster.world().now();
+        slowestNanos = failed = 0;
+        offer(peak / 3, 1);
+        cluster.await("the last answers", () -> open == 0);
+
+        assertThat(failed + unknown).as("failures afterwards").isZero();
+        assertThat(slowestNanos).as("the slowest call afterwards").isLessThan(200 * MILLISECOND);
+    }
+
+    @Test
     void soItIsWithColdReadsInAnyOrderOfEvents() {
         for (int round = 1; round <= 20; round++) {
             restartWith(3, FeatureLevel.HIGHEST);
@@ -219,8 +237,12 @@ class CollapseTest extends EngineScenario {
         return (double) calls * SECOND / (cluster.world().now() - start);
     }
 
+    /** The scan keeps the writers from forming a chain, so each needs a flush of its own. */
     private CompletableFuture<Result> incrementUntilDone(Twinlog client) {
-        return increment(client, "busy", DISK).exceptionallyCompose(_ -> {
+        Steps steps = new Steps();
+        steps.add(DISK, id("busy"), "count", value(1));
+        steps.scan(Scan.of(DISK));
+        return client.runAsync(steps).exceptionallyCompose(_ -> {
             failed++;
             return incrementUntilDone(client);
         });

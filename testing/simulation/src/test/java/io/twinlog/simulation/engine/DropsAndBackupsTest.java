@@ -3,7 +3,6 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.ports.FeatureLevel;
@@ -66,20 +65,6 @@ class DropsAndBackupsTest extends EngineScenario {
         report("caller two", start);
         assertThat(readAs("caller two", start, dropped)).isEmpty();
         assertThat(readAs("caller one", start, dropped)).hasSize(2);
-    }
-
-    @Test
-    @KnownBug(journal = "a-stopped-follower-keeps-dropped-values-readable", failsWith = "what another credential reads")
-    void norDoesItBelowLevel6() {
-        restartWith(3, FeatureLevel.RELEASE_0_6);
-        Version start = await(increment(db, "a", DISK)).version();
-        report(BackupProgress.UNNAMED, start);
-        run(steps -> steps.put(DISK, id("secret").and("data", new byte[] {42})));
-        Version dropped = await(db.tables().changeAsync(DISK, TableChange.NONE.drop("data")));
-        cluster.runFor(SECOND);
-        assertThat(readAs("caller two", start, dropped))
-                .as("what another credential reads")
-                .isEmpty();
     }
 
     @ParameterizedTest

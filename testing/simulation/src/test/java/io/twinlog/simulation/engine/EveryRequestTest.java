@@ -28,6 +28,8 @@ import io.twinlog.protocol.program.Step;
 import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.state.DiskKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -157,6 +159,7 @@ class EveryRequestTest extends EngineScenario {
                                 HistoryPosition.UNKNOWN),
                         2000)
                 .gets("too often");
+        call(new Command.Site(new SiteRequest.ReadRows(DiskKeys.tableStart(0)).encode(), false), 1);
         // A simulated node takes it as far as the loop.
         call(new Command.Admin("status", "a".repeat(Wire.PLAIN_COMMAND_BYTES - 100)), 16)
                 .gets("takes no operator");

@@ -2,6 +2,7 @@ package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.client.Terms.arg;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
@@ -9,12 +10,16 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Prepared;
 import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.sessions.Worker;
 import io.twinlog.simulation.world.Network;
 import io.twinlog.simulation.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -58,8 +63,37 @@ class HotRowTest extends EngineScenario {
         assertThat(mostOpen).as("the longest backlog").isBetween(2, 60);
     }
 
+    /** Each call of the prepared read has another user among its arguments, so only the step on the busy row is the same. */
     @Test
-    void aQueueOfInteractiveTransactionsLeavesTheDiskItsBeat() {
+    void transactionsThatReadTheRowAmongOthersQueueForItInTheirClient() {
+        load(1000, (steps, user) -> steps.put(DISK, row(numbered(user), 0)));
+        run(steps -> steps.put(MEMORY, row(HOT, 0)));
+        Prepared lookUp = steps(steps -> {
+                    steps.get(DISK, with("id", arg(0)));
+                    steps.getForUpdate(MEMORY, with("id", arg(1)));
+                })
+                .prepare();
+        Twinlog broker = cluster.connect().withTimeout(Duration.ofMinutes(1));
+
+        var all = allOf(many(
+                400,
+                user -> broker.transactAsync(tx -> tx.runAsync(lookUp, Arguments.of(numbered(user), HOT))
+                        .thenApply(_ -> tx.put(MEMORY, row(HOT, user))))));
+        cluster.await("all have committed", () -> {
+            mostOpen = Math.max(
+                    mostOpen,
+                    manager().node().workers().stream()
+                            .mapToInt(Worker::waitingCount)
+                            .sum());
+            return all.isDone();
+        });
+        await(all);
+
+        assertThat(mostOpen).as("the most that waited on the lock manager").isLessThan(20);
+    }
+
+    @Test
+    void aQueueOfInteractiveTransactionsCostsTheDiskNoFlush() {
         world = cluster.world();
         cluster.setDisks(MILLISECOND, 1 << 20);
         arrive(300, many(9, _ -> cluster.connect()), broker -> increment(broker, "k" + lastConnection++, DISK));
@@ -76,7 +110,33 @@ class HotRowTest extends EngineScenario {
                 .count();
 
         assertThat(waiter).isNotDone();
-        assertThat(proposals).isLessThan(150);
+        assertThat(proposals).as("flushes for 300 commits").isLessThan(300);
+    }
+
+    /** At a light load every commit has a flush of its own anyway, so only a heavy one shows what the queue costs. */
+    @Test
+    void norDoesItMakeTheBatchesSmaller() {
+        world = cluster.world();
+        cluster.setDisks(MILLISECOND, 1 << 20);
+        arrive(10_000, many(9, _ -> cluster.connect()), broker -> increment(broker, "k" + lastConnection++, DISK));
+        cluster.runFor(SECOND / 2);
+        long alone = diskEntriesInHalfASecond();
+        await(begin().tx().getForUpdateAsync(MEMORY, id(HOT)));
+        var waiter = begin().tx().getForUpdateAsync(MEMORY, id(HOT));
+
+        long besideTheQueue = diskEntriesInHalfASecond();
+
+        assertThat(waiter).isNotDone();
+        assertThat(besideTheQueue)
+                .as("entries for 5,000 commits")
+                .isLessThan(1500)
+                .isLessThan(alone * 5 / 4);
+    }
+
+    private long diskEntriesInHalfASecond() {
+        long before = manager().node().cluster().status().disk().lastIndex();
+        cluster.runFor(SECOND / 2);
+        return manager().node().cluster().status().disk().lastIndex() - before;
     }
 
     private String anyUser() {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HungDiskTest extends EngineScenario {
     @Test
@@ -186,15 +188,35 @@ class HungDiskTest extends EngineScenario {
         assertThat(count(DISK, "user")).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,3000,8000,false", "1,3000,8000,true", "1,20000,10,false", "6,1000,8000,false"})
+    void aMemoryCallPassesMegabytesOfItsClientsDiskWrites(int clients, int calls, int bytes, boolean readsHangToo) {
+        List<Twinlog> writers = many(clients, number -> number == 0 ? db : connectWithoutRetries());
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(FOR_EVER, readsHangToo)));
+        var _ = many(
+                clients * calls,
+                number -> writers.get(number % clients)
+                        .runAsync(steps(steps -> steps.put(
+                                        DISK, id(numbered(number)).and("data", new byte[bytes]))
+                                .quiet())));
+        long start = cluster.world().now();
+
+        await(increment(db, "free", MEMORY));
+
+        hangFlushes(0);
+        assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
+    }
+
     @Test
     @KnownBug(journal = "memory-calls-wait-behind-a-hung-disks-backlog", failsWith = "the memory call's wait")
-    void aMemoryCallPassesMegabytesOfItsClientsDiskWrites() {
-        hangFlushes(FOR_EVER);
+    void andABurstOfWideOnes() {
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(FOR_EVER, true)));
         var _ = many(
-                3000,
-                number -> db.runAsync(steps(steps -> steps.put(
-                                DISK, id(numbered(number)).and("data", new byte[8000]))
-                        .quiet())));
+                400,
+                call -> db.runAsync(steps(steps -> many(
+                        200,
+                        row -> steps.put(DISK, id(numbered(200 * call + row))).quiet()))));
+        cluster.runFor(100 * MILLISECOND);
         long start = cluster.world().now();
 
         await(increment(db, "free", MEMORY));

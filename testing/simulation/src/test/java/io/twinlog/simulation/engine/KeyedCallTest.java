@@ -124,7 +124,7 @@ class KeyedCallTest extends EngineScenario {
         String records = (table.equals(DISK) ? KeyedRequests.ON_DISK : KeyedRequests.IN_MEMORY).name();
         assertThat(list(Scan.of(records)))
                 .filteredOn(row -> row.isNull("answer"))
-                .hasSize(1);
+                .hasSize(table.equals(DISK) ? 1 : 0);
 
         Result again = await(claim(db, table, 2));
         assertThat(again.version()).isEqualTo(first);
@@ -151,19 +151,21 @@ class KeyedCallTest extends EngineScenario {
         Version version = await(seen);
         process.kill();
         cluster.network().heal();
-        if (table.equals(MEMORY)) {
-            eraseVersionOfClaim(owner);
-        }
         return version;
     }
 
-    /** Leaves the record as a lock manager of release 0.6 writes it. */
-    private void eraseVersionOfClaim(long owner) {
+    @Test
+    void aRecordThatRelease06LeftWithoutItsVersionStillStopsARepeat() {
+        await(claim(db, MEMORY, 1));
+        await(claim(db, MEMORY, 2));
         run(steps -> steps.update(
                 KeyedRequests.IN_MEMORY.name(),
-                with("key", "claim-" + owner)
+                with("key", "claim-1")
                         .and(KeyedRequests.CALLER, Expression.Context.CALLER)
                         .and("answer", Value.NULL)));
+
+        assertFails(claim(db, MEMORY, 1), ErrorCode.UNKNOWN_OUTCOME, "has committed before");
+        assertThat(count(MEMORY, "id")).isEqualTo(2);
     }
 
     @Test
@@ -423,24 +425,10 @@ class KeyedCallTest extends EngineScenario {
         Version first = claimAndDieAtTheCommit(MEMORY, 2);
         Prepared claim = steps(steps -> steps.put(MEMORY, row("id", 2))).prepare();
         assertThat(await(call.runAsync(claim, Arguments.none())).version()).isEqualTo(first);
-    }
 
-    @Test
-    void aCopyThatCanOpenNoWatchWaitsForTheFirstToNoteItsVersion() {
-        for (SimulatedNode node : cluster.nodes()) {
-            await(allOf(many(Limits.WATCHES_PER_CONNECTION, _ -> on(node).watchAsync(DISK, List.of(), null, _ -> {}))));
-        }
-        Twinlog slow = cluster.connect();
-        await(claim(slow, MEMORY, 1));
-        cluster.runFor(10 * MILLISECOND);
-        cluster.clients()
-                .getLast()
-                .openSockets()
-                .forEach(socket -> socket.otherEnd().stall(100 * MILLISECOND));
-        CompletableFuture<Result> first = claim(slow, MEMORY, 2);
-        cluster.runFor(10 * MILLISECOND);
-        eraseVersionOfClaim(2);
-        assertSame(await(claim(db, MEMORY, 2)), await(first));
+        cluster.runFor(2 * SECOND);
+        process().openSockets().forEach(socket -> socket.stall(300 * MILLISECOND));
+        assertThat(await(call.runAsync(claim, Arguments.none())).version()).isEqualTo(first);
     }
 
     @Test

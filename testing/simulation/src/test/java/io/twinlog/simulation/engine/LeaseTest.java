@@ -23,6 +23,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
+import io.twinlog.simulation.world.Uplink;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +159,22 @@ class LeaseTest extends EngineScenario {
         awaitLeases(1);
 
         assertThat(ids(Scan.of(MEMORY).index("by_count"))).isEqualTo(many(300, i -> numbered(897 - 3 * i)));
+    }
+
+    /** The rows take about sixty transactions. */
+    @Test
+    void aSweepDoesNotWaitARoundTripForEachBatch() {
+        LeaseId lease = grant(60_000);
+        load(30_000, (steps, number) -> steps.put(MEMORY, id(numbered(number))).lease(lease));
+        long roundTrip = 10 * MILLISECOND;
+        cluster.nodes().forEach(node -> node.host().uplink().set(Uplink.Condition.delayed(roundTrip / 2)));
+
+        await(db.leases().endAsync(lease));
+        long closedAt = cluster.world().now();
+        awaitLeases(0);
+
+        assertThat(cluster.world().now() - closedAt).isLessThan(20 * roundTrip);
+        assertThat(list(Scan.of(MEMORY))).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
+import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Committed;
@@ -19,6 +20,7 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -178,6 +180,24 @@ class LockingTest extends EngineScenario {
                 .containsExactly(0);
         await(holder.commit());
         assertThat(count(MEMORY, "a")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void eachHolderIsListedFirstWithTheWholeLineBehindIt(int holders) {
+        for (int i = 0; i < holders; i++) {
+            await(begin().tx().getAsync(DISK, id("a")));
+        }
+        for (int i = 0; i < 60; i++) {
+            var _ = increment(cluster.connect(), "a", DISK);
+        }
+        cluster.runFor(SECOND);
+
+        assertThat(manager().node().engine().inspect().locks(1000))
+                .filteredOn(lock -> lock.granted() && lock.table().equals(DISK))
+                .extracting(EngineStatus.LockView::waiters)
+                .containsExactlyElementsOf(Collections.nCopies(holders, 60));
+        assertThat(manager().node().engine().inspect().locks(holders)).allMatch(EngineStatus.LockView::granted);
     }
 
     @ParameterizedTest

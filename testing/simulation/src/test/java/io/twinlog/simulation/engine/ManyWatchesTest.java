@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No work grows as watches times writes, and watches that share work still get exactly their own changes. */
@@ -151,22 +150,6 @@ class ManyWatchesTest extends EngineScenario {
                 .flatMap(shared -> ReplyCodec.decodeChanges(shared.changes()))
                 .hasSize((int) count(MEMORY, "a"))
                 .hasSizeGreaterThan(200);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4, 5", "5, 4"})
-    void version4GetsItsChangesAndProgressForEachWatch(int level, int clientVersion) {
-        restartWith(3, level);
-        RawSession client = watching(clientVersion, 3, List.of());
-
-        Version changed = await(increment(db, "a", MEMORY)).version();
-        Version last = await(increment(db, "a", DISK)).version();
-        cluster.runFor(SECOND);
-
-        assertThat(client.all(Reply.Changes.class))
-                .map(Reply.Changes::through)
-                .containsExactly(changed, changed, changed, last, last, last);
-        assertThat(client.replies).doesNotHaveAnyElementsOfTypes(Reply.SharedChanges.class, Reply.WatchProgress.class);
     }
 
     @Test

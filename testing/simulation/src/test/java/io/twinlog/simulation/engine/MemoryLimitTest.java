@@ -24,6 +24,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Expression;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -134,12 +135,19 @@ class MemoryLimitTest extends EngineScenario {
     void aFailoverGivesACallerNoMoreRoomForItsKeys() {
         int first = keysThatFit("first");
         assertThat(first).isGreaterThan(100);
+        long room = bytesOfRecords();
         failOver();
 
         assertThat(keysThatFit("again")).as("keys after a failover").isLessThan(10);
         cluster.runFor(Limits.REQUEST_KEY_TTL_MS * MILLISECOND * 6 / 5);
         failOver();
-        assertThat(keysThatFit("later")).isGreaterThan(first - 10);
+        // A record holds its version as text, so the later ones are a little longer.
+        assertThat(keysThatFit("later")).isGreaterThan(first * 99 / 100);
+        assertThat(bytesOfRecords()).isGreaterThan(room - 10 * room / first);
+    }
+
+    private long bytesOfRecords() {
+        return Objects.requireNonNull(status(manager()).memoryBytes().get(KeyedRequests.IN_MEMORY.name()));
     }
 
     @Test

@@ -11,15 +11,26 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.twinlog.client.Mirror;
+import io.twinlog.client.Row;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +60,85 @@ class MirrorTest extends EngineScenario {
             }
             cluster.runFor(50 * MILLISECOND);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPassOverItsRowsShowsNoPartOfATransactionThatArrivesMeanwhile(boolean byPrefix) {
+        create(diskTable("parts").key("id", STRING).key("part", INT64).column("count", INT64));
+        run(steps -> IntStream.range(0, 4)
+                .forEach(part -> steps.put("parts", row("a", 1).and("part", part))));
+        Mirror parts = await(router.mirrorAsync("parts", List.of()));
+        Iterator<Row> pass = (byPrefix ? parts.withPrefix(List.of(Value.of("a"))) : parts.rows()).iterator();
+        List<Row> seen = new ArrayList<>(List.of(pass.next()));
+
+        Version moved = run(steps -> {
+                    steps.put("parts", row("a", 2).and("part", 0));
+                    steps.delete("parts", id("a").and("part", 2));
+                    steps.put("parts", row("a", 2).and("part", 3));
+                    steps.put("parts", row("a", 2).and("part", 4));
+                })
+                .version();
+        cluster.await("the mirror has it", () -> parts.version().compareTo(moved) >= 0);
+        pass.forEachRemaining(seen::add);
+
+        assertThat(seen).map(row -> row.getLong("count")).containsExactly(1L, 1L, 1L, 1L);
+        assertThat(parts.rows()).map(row -> row.getLong("part")).containsExactlyInAnyOrder(0L, 1L, 3L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPassShowsItsFirstMomentWhateverChangesBetweenItsRows(boolean isOrdered) {
+        TableBuilder table = memoryTable("parts").key("id", STRING);
+        create((isOrdered ? table.key("part", INT64) : table.column("part", INT64)).column("count", INT64));
+        Mirror parts = await(router.mirrorAsync("parts", List.of()));
+        Random random = new Random(1);
+        Map<String, Long> rows = new HashMap<>();
+        Runnable change = () -> {
+            Version version = run(steps -> random.ints(8, 0, 60).forEach(number -> {
+                        String id = "k" + number;
+                        if (random.nextInt(3) == 0) {
+                            rows.remove(id);
+                            steps.delete("parts", isOrdered ? id(id).and("part", 0) : id(id));
+                        } else {
+                            rows.put(id, random.nextLong());
+                            steps.put("parts", row(id, rows.get(id)).and("part", 0));
+                        }
+                    }))
+                    .version();
+            cluster.await("the mirror has it", () -> parts.version().compareTo(version) >= 0);
+        };
+
+        for (int pass = 0; pass < 6; pass++) {
+            change.run();
+            Map<String, Long> atStart = Map.copyOf(rows);
+            List<Map.Entry<String, Long>> seen = new ArrayList<>();
+            for (Row row : parts.rows()) {
+                seen.add(Map.entry(row.getString("id"), row.getLong("count")));
+                change.run();
+            }
+            assertThat(seen).containsExactlyInAnyOrderElementsOf(atStart.entrySet());
+        }
+    }
+
+    @Test
+    void aPassThatStopsEarlyCopiesNoFurtherRows() {
+        int rows = 5_000;
+        create(memoryTable("parts").key("id", STRING).key("part", INT64).column("count", INT64));
+        run(steps -> IntStream.range(0, rows)
+                .forEach(part ->
+                        steps.put("parts", row("a", 1).and("part", part)).quiet()));
+        Mirror parts = await(router.mirrorAsync("parts", List.of()));
+        Runnable looks = () -> {
+            assertThat(parts.withPrefix(List.of(Value.of("a"))).isEmpty()).isFalse();
+            assertThat(parts.rows().stream().findAny()).isPresent();
+        };
+        looks.run();
+
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        looks.run();
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(4L * rows);
     }
 
     @ParameterizedTest

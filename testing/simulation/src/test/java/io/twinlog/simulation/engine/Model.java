@@ -208,6 +208,8 @@ final class Model {
                     case GT -> sign > 0;
                     case GE -> sign >= 0;
                     case STARTS_WITH -> startsWith(evaluate(compare.left()), evaluate(compare.right()));
+                    case MATCHES_FILTER, MATCHES_TOPIC ->
+                        throw new IllegalArgumentException("no random program has topics");
                 };
             }
         };

@@ -1,14 +1,21 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Twinlog;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.Lane;
+import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Uplink.Condition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NarrowLinksTest extends EngineScenario {
     private static final long BYTES_OF_A_MEGABIT = 125_000;
@@ -29,7 +36,6 @@ class NarrowLinksTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "slow-links-keep-no-lock-manager", failsWith = "the commit's error")
     void aMajorityCommitsThoughItsRoundTripsTakeASecond() {
         cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(SECOND / 2)));
         cluster.runFor(5 * SECOND);
@@ -38,6 +44,86 @@ class NarrowLinksTest extends EngineScenario {
 
         Optional<Throwable> failure = await(commit.handle((_, error) -> Optional.ofNullable(error)));
         assertThat(failure).as("the commit's error").isEmpty();
+    }
+
+    /** As queues fill, one connection loses a packet several times over, while the others are only late. */
+    @Test
+    void aLogsConnectionThatIsHeldUpOnLinksThatHaveJustFilledDeposesNobody() {
+        cluster.runFor(SECOND);
+        SimulatedNode leader = cluster.awaitLeader();
+        long tenure = leader.node().cluster().leadership();
+        for (long millis = 25; millis <= 150; millis += 25) {
+            Condition queue = Condition.delayed(millis * MILLISECOND);
+            cluster.nodes().forEach(node -> node.host().uplink().set(queue));
+            var _ = increment(db, "a", MEMORY);
+            cluster.runFor(100 * MILLISECOND);
+        }
+
+        leader.life().peers().setBlocked(Lane.DISK_LOG, true);
+        var commit = increment(db, "b", DISK);
+        cluster.runFor(3 * SECOND / 2);
+        leader.life().peers().setBlocked(Lane.DISK_LOG, false);
+
+        await(commit);
+        assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+    }
+
+    /** Its link is given five times what it carries, until a second's worth is queued. Then packets are dropped for a while. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 9})
+    void aQueueThatFillsAtOnceAndThenOverflowsCausesNoElection(int seats) {
+        restartWith(seats, FeatureLevel.HIGHEST);
+        cluster.runFor(SECOND);
+        SimulatedNode leader = cluster.awaitLeader();
+        long tenure = leader.node().cluster().leadership();
+        for (long millis = 0; millis < 1500; millis += 10) {
+            leader.host().uplink().set(Condition.delayed(Math.clamp(4 * (millis - 200), 0, 1000) * MILLISECOND));
+            var _ = increment(db, "a", MEMORY);
+            cluster.runFor(10 * MILLISECOND);
+        }
+
+        Stream.of(Lane.values()).forEach(lane -> leader.life().peers().setBlocked(lane, true));
+        var commit = increment(db, "b", DISK);
+        cluster.runFor(3 * SECOND / 2);
+        Stream.of(Lane.values()).forEach(lane -> leader.life().peers().setBlocked(lane, false));
+        leader.host().uplink().set(Condition.PERFECT);
+
+        await(commit);
+        assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+    }
+
+    @Test
+    void aRestartedSeatRejoinsOverSuchLinks() {
+        await(increment(db, "a", MEMORY));
+        cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(SECOND / 2)));
+        cluster.runFor(15 * SECOND);
+        SimulatedNode leader = cluster.awaitLeader();
+        long tenure = leader.node().cluster().leadership();
+        SimulatedNode seat = cluster.nodesExcept(List.of(leader)).getFirst();
+
+        seat.kill();
+        seat.start();
+
+        cluster.awaitReady(List.of(seat));
+        assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+    }
+
+    @Test
+    void aReplicaASecondAwayStaysReadyAndServesCurrentReads() {
+        SimulatedNode replica = cluster.addReplica();
+        replica.host().uplink().set(Condition.delayed(SECOND));
+        replica.start();
+        cluster.awaitReady(List.of(replica));
+
+        for (int write = 1; write <= 10; write++) {
+            await(increment(db, "a", MEMORY));
+            cluster.runFor(3 * SECOND);
+            assertThat(replica.ready()).isTrue();
+        }
+
+        Twinlog reader = cluster.connect(
+                options -> options.readFrom(List.of(replica.seat().address())));
+        assertThat(await(reader.reads().getAsync(MEMORY, id("a")))).isPresent();
     }
 
     private long carriedBytes() {

@@ -221,8 +221,12 @@ class OverloadTest extends EngineScenario {
     void theLineForOneRowIsBoundedAndAllInItCommit() {
         Twinlog client = connectWithoutRetries().withTimeout(Duration.ofMinutes(1));
         await(increment(client, "hot", DISK));
+        OpenTransaction holder = begin();
+        await(holder.tx().getAsync(DISK, id("hot")));
 
         List<CompletableFuture<Result>> calls = many(5000, _ -> increment(client, "hot", DISK));
+        cluster.runFor(500 * MILLISECOND);
+        await(holder.commit());
 
         assertFails(allOf(calls), ErrorCode.OVERLOADED, "wait");
         long committed =

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.ports.Access;
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Identities;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.wire.ReplyCodec;
 import io.twinlog.simulation.SimulatedNode;
 import java.util.List;
@@ -22,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client is sent nothing that its version of the protocol lacks. */
 class ProtocolVersionTest extends EngineScenario {
     @ParameterizedTest
-    @CsvSource({"4, 4, 11, 1", "5, 4, 11, 1", "5, 5, 11, 1"})
+    @CsvSource({"6, 5, 11, 1", "7, 5, 11, 1", "7, 6, 11, 1"})
     void aWatchedDeleteComesInTheFormThatWasAgreed(int level, int version, byte tag, int tables) {
         restartWith(3, level);
         await(increment(db, "a", MEMORY));
@@ -46,31 +43,16 @@ class ProtocolVersionTest extends EngineScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void aClientOlderThanRelease05IsRefusedAndToldWhy(int version) {
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aClientOlderThanRelease07IsRefusedAndToldWhy(int version) {
         RawSession client = new RawSession(cluster, follower(), version, Access.OPEN);
         cluster.runFor(SECOND);
 
         assertThat(client.replies).singleElement().isInstanceOfSatisfying(Reply.Rejected.class, rejected -> {
             assertThat(rejected.code()).isEqualTo(ErrorCode.INCOMPATIBLE);
             assertThat(rejected.message())
-                    .contains("versions 4 to ", "the client 1 to " + version, "upgrade the client to 0.5.0");
+                    .contains("versions 5 to ", "the client 1 to " + version, "upgrade the client to 0.7.0");
         });
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4, 5, false", "5, 4, false", "5, 5, true"})
-    void schemasHaveIdentitiesOnlyFromVersion5(int level, int version, boolean identified) {
-        restartWith(3, level);
-        RawSession client = new RawSession(cluster, manager(), version, Access.OPEN).attach(7);
-        await(db.tables().dropAsync(DISK));
-        Reply.Done read = (Reply.Done) client.ask(client.call(1000, new Command.ReadSchema()));
-
-        assertThat(List.of(
-                        client.all(Reply.SchemaChanged.class).getLast().schema().identities(),
-                        client.all(Reply.SchemaEdited.class).getLast().edit().identities()))
-                .allMatch(sent -> sent.equals(Identities.NONE) != identified);
-        assertThat(Schema.read(new ByteSource(read.result())).identities()).isEqualTo(Identities.NONE);
     }
 
     private static byte tagOf(Reply reply) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Page;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Index;
@@ -152,15 +151,6 @@ class QueryTest extends EngineScenario {
                 })))));
 
         assertThat(ids(Scan.of(table))).hasSize(5);
-    }
-
-    @Test
-    void belowFeatureLevel5TheyAreRefused() {
-        restartWith(3, FeatureLevel.RELEASE_0_5);
-        Scan scan = Scan.of(DISK).descending();
-
-        assertFails(db.reads().scanAsync(scan), ErrorCode.INCOMPATIBLE, "feature level 5");
-        assertFails(cluster.connect().reads().scanAsync(scan), ErrorCode.INCOMPATIBLE, "feature level 5");
     }
 
     @Test

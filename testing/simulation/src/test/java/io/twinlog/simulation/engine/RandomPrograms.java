@@ -187,6 +187,7 @@ final class RandomPrograms {
                 new Condition.Compare(
                         expression(column),
                         pick(Stream.of(Condition.Relation.values())
+                                .filter(relation -> !relation.isOnTopics())
                                 .filter(relation ->
                                         relation != Condition.Relation.STARTS_WITH || TEXT_COLUMNS.contains(column))
                                 .toList()),

@@ -10,6 +10,7 @@ import io.twinlog.client.Row;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read that usually follows from the row before it needs no trip of its own, and nothing else about a transaction changes. */
 class ReadAheadTest extends EngineScenario {
@@ -158,9 +159,8 @@ class ReadAheadTest extends EngineScenario {
 
     /** The first attempt locks nothing, the second the link, and the third all that it reads. */
     @ParameterizedTest
-    @CsvSource({"1, 5", "2, 5", "3, 5", "2, 4"})
-    void norDoesAnothersLock(int lastAttempt, int level) {
-        restartWith(3, level);
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesAnothersLock(int lastAttempt) {
         fill();
         many(LESSONS, _ -> await(db.transactAsync(this::countAndTurn)));
         assertThat(wasReadAhead).isTrue();
@@ -261,7 +261,7 @@ class ReadAheadTest extends EngineScenario {
 
     @Test
     void lightClientsReadFromOneFollowerAndBusyOnesFromSeveral() {
-        restartWith(5, 5);
+        restartWith(5, FeatureLevel.HIGHEST);
         List<Twinlog> clients = many(10, _ -> cluster.connect());
         cluster.runFor(5 * SECOND);
 

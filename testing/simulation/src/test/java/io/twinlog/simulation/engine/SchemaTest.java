@@ -23,6 +23,7 @@ import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.TableRef;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,14 +71,14 @@ class SchemaTest extends EngineScenario {
 
     @Test
     void aDroppedDiskTableLeavesOnlyItsNamesAndTheNotesOfItsCommitsInTheStore() {
-        assertThatADropLeavesNoKey(key -> !isNoteOfCommit(key) && !isFormerDefinition(key));
+        assertThatADropLeavesNoKey(key -> !isNoteOfCommit(key) && !isFormerDefinition(key) && !isOfAuditTrail(key));
     }
 
     @Test
     void andNothingOnceTheChangeLogHasPassedIt() {
         settings = settings.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
         restartWith(3, FeatureLevel.HIGHEST);
-        assertThatADropLeavesNoKey(_ -> true);
+        assertThatADropLeavesNoKey(key -> !isOfAuditTrail(key));
     }
 
     private void assertThatADropLeavesNoKey(Predicate<byte[]> counts) {
@@ -100,6 +101,13 @@ class SchemaTest extends EngineScenario {
 
     private static boolean isNoteOfCommit(byte[] key) {
         return key[0] == StoreKeys.CHANGES && ByteBuffer.wrap(key).getInt(1 + Integer.BYTES) == ChangeLog.COMMITS;
+    }
+
+    /** As a row, or in the change log. */
+    private static boolean isOfAuditTrail(byte[] key) {
+        int tableAt = key[0] == StoreKeys.CHANGES ? 1 + Integer.BYTES : 1;
+        return (key[0] == StoreKeys.ROWS || key[0] == StoreKeys.CHANGES)
+                && ByteBuffer.wrap(key).getInt(tableAt) == TableRef.AUDIT_TRAIL.id();
     }
 
     private static boolean isFormerDefinition(byte[] key) {

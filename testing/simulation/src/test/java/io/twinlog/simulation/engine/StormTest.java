@@ -7,7 +7,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Scan;
@@ -228,9 +227,8 @@ class StormTest extends EngineScenario {
         assertThat(unknown).isLessThan(600);
     }
 
-    /** About half of the storms have some. */
+    /** About half of the storms had some while calls were shed only in their turn. */
     @Test
-    @KnownBug(journal = "short-calls-are-shed-only-in-their-turn", failsWith = "unknown outcomes")
     void orWithNone() {
         for (int storm = 0; storm < 20; storm++) {
             letACrowdWaitThroughAReset();

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.TableBuilder.memoryTable;
+import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
@@ -16,6 +17,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.ReplacedRows;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
@@ -66,6 +68,56 @@ class WatchTest extends EngineScenario {
 
         assertHeard("a: 1 to 2", "a: 2 to none", "b: none to 7");
         assertThat(versions).containsExactly(first, second, second);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in_memory, false", "in_memory, true", "on_disk, false", "on_disk, true"})
+    void aRowThatATransactionWritesSeveralTimesChangesOnce(String table, boolean fromHistory) {
+        Version before = run(steps -> List.of("a", "c", "d").forEach(id -> steps.put(table, row(id, 1))))
+                .version();
+        if (!fromHistory) {
+            watch(db, table, null);
+        }
+        run(steps -> {
+            steps.put(table, row("a", 2));
+            steps.put(table, row("b", 2));
+            steps.delete(table, id("c"));
+            steps.put(table, row("d", 2));
+            steps.put(table, row("a", 3));
+            steps.delete(table, id("b"));
+            steps.put(table, row("c", 3));
+            steps.delete(table, id("d"));
+            steps.put(table, row("e", 3));
+        });
+        if (fromHistory) {
+            watch(db, table, before);
+        }
+
+        assertHeard("a: 1 to 3", "c: 1 to 3", "d: 1 to none", "e: none to 3");
+    }
+
+    @Test
+    void aWatchOfReplacedRowsSeesNoRowThatWasNeverCommitted() {
+        create(memoryTable("owned").key("id", STRING).column("owner", STRING).column("count", INT64));
+        run(steps -> steps.put("owned", row("a", 1).and("owner", "first")));
+        List<String> replaced = new ArrayList<>();
+        for (String owner : List.of("first", "passing")) {
+            await(db.watchAsync(
+                    "owned",
+                    new ReplacedRows("owner", owner).toPrefix(),
+                    null,
+                    event -> ((WatchEvent.Changes) event)
+                            .changes()
+                            .forEach(change ->
+                                    replaced.add(owner + " by " + change.row().getString("owner")))));
+        }
+        run(steps -> {
+            steps.put("owned", row("a", 2).and("owner", "passing"));
+            steps.put("owned", row("a", 3).and("owner", "last"));
+        });
+        cluster.runFor(SECOND);
+
+        assertThat(replaced).containsExactly("first by last");
     }
 
     @ParameterizedTest

@@ -6,13 +6,9 @@ import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
-import io.twinlog.node.NodeSettings;
-import io.twinlog.ports.FeatureLevel;
-import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
@@ -140,57 +136,6 @@ class WatchedSchemaTest extends EngineScenario {
         await(db.watchAsync("wide", List.of(), start, this::hear));
 
         expectTheDropAgainAfterResuming("wide");
-    }
-
-    /** A reset alone would tell the reader of a memory table that there are no rows. */
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureLevel.RELEASE_0_5, FeatureLevel.RELEASE_0_6})
-    void aWatchThatMayHaveMissedADropBelowLevel5GetsAGapAfterItsReset(int laterLevel) {
-        restartWith(3, FeatureLevel.RELEASE_0_5);
-        Version seen = run(steps -> steps.put(MEMORY, row("a", 1))).version();
-        await(db.tables().dropAsync(MEMORY));
-        resetTo(laterLevel);
-        create(counters(diskTable(MEMORY)));
-        run(steps -> steps.put(MEMORY, row("b", 2)));
-        reset();
-
-        await(cluster.connect().watchAsync(MEMORY, List.of(), seen, this::hear));
-        run(steps -> steps.put(MEMORY, row("a", 9)));
-        cluster.runFor(5 * SECOND);
-        assertThat(String.join(" ", heard))
-                .isEqualTo((laterLevel == FeatureLevel.RELEASE_0_6 ? "Gap " : "") + "Reset Gap count=9");
-
-        heard.clear();
-        reset();
-        cluster.runFor(5 * SECOND);
-        assertThat(heard).as("the events of a watch that knows its table").containsExactly("Reset");
-    }
-
-    @Test
-    @KnownBug(journal = "a-reader-stops-between-a-reset-and-its-gap", failsWith = "Gap")
-    void soDoesAReaderThatResumesFromThatReset() {
-        restartWith(3, FeatureLevel.RELEASE_0_5);
-        await(db.tables().dropAsync(MEMORY));
-        create(counters(diskTable(MEMORY)));
-        run(steps -> steps.put(MEMORY, row("b", 2)));
-        resetTo(FeatureLevel.RELEASE_0_6);
-        Version ofTheReset = new Version(await(db.reads().versionAsync()).epoch(), 0);
-
-        await(cluster.connect().watchAsync(MEMORY, List.of(), ofTheReset, this::hear));
-        cluster.runFor(5 * SECOND);
-        assertThat(heard).contains("Gap");
-    }
-
-    private void resetTo(int level) {
-        cluster.nodes().forEach(SimulatedNode::kill);
-        for (SimulatedNode node : cluster.nodes()) {
-            node.setSettings(new NodeSettings(node.settings().cluster().withHighestLevel(level), settings()));
-            node.start();
-        }
-        cluster.awaitReady(cluster.nodes());
-        cluster.runFor(10 * SECOND);
-        assertThat(await(db.tables().schemaAsync()).history().equals(HistoryId.UNKNOWN))
-                .isEqualTo(level == FeatureLevel.RELEASE_0_5);
     }
 
     private void makeAgain(String table) {

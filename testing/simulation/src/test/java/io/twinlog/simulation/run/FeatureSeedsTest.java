@@ -29,6 +29,11 @@ class FeatureSeedsTest {
         assertPassAndReach(SeededRun::hasExpiry, SeedCoverage.ROW_EXPIRED, SeedCoverage.KEYED_ANSWER_REPEATED);
     }
 
+    @Test
+    void queriesAndWatchesByTopicAreExact() {
+        assertPassAndReach(SeededRun::hasTopics, SeedCoverage.TOPIC_MATCHED, SeedCoverage.TOPIC_ROWS_WATCHED);
+    }
+
     private static void assertPassAndReach(LongPredicate kind, Enum<?>... marks) {
         List<Verdict> verdicts = LongStream.iterate(1000, seed -> seed + 1)
                 .filter(kind)

@@ -28,6 +28,7 @@ class SeedsTest {
             Coverage.DISK_WRITE_FAILED,
             Coverage.DISK_VOTE_GIVEN_UP,
             Coverage.LEAD_HANDED_OVER,
+            Coverage.DELIVERY_BY_RACK,
             Coverage.SEATS_CHANGE_ENDED,
             SeedCoverage.NODE_UPGRADED,
             SeedCoverage.SEVERAL_OLD_DISKS,

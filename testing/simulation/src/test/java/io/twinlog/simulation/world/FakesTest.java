@@ -26,7 +26,7 @@ class FakesTest {
     void aCrashKeepsWhatWasSyncedAndAnyPrefixOfTheRest() {
         Set<Integer> kept = new TreeSet<>();
         for (int attempt = 0; attempt < 100; attempt++) {
-            Disk disk = new Disk(world);
+            Disk disk = new Disk(world, "disk");
             Task task = one.spawn();
             DiskStore store = new DiskStore(world, task, disk);
             for (byte key = 0; key < 5; key++) {
@@ -41,8 +41,19 @@ class FakesTest {
     }
 
     @Test
+    void anAddedReadOrComponentChangesNoFlush() {
+        World busier = new World(7, world.trace());
+        new Disk(busier, "other").flushTime();
+        Disk read = new Disk(busier, "disk");
+        read.readTime();
+        busier.dice().nextLong();
+        Disk unread = new Disk(new World(7, world.trace()), "disk");
+        assertThat(List.of(read.flushTime(), read.flushTime())).containsExactly(unread.flushTime(), unread.flushTime());
+    }
+
+    @Test
     void aHungDiskFinishesLateAndAFullOneNever() {
-        Disk disk = new Disk(world);
+        Disk disk = new Disk(world, "disk");
         DiskStore store = new DiskStore(world, one.spawn(), disk);
         store.listen((failed, fault, detail) -> heard.add(fault.name()));
         disk.hang(2 * SECOND, false);

@@ -17,6 +17,7 @@ import io.twinlog.client.Prepared;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
+import io.twinlog.client.StandingLease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -32,7 +33,10 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,6 +101,30 @@ class JavaSnippetsTest {
         assertThat(left.value()).isEqualTo(7);
         assertThat(db.get("accounts", with("id", id)).orElseThrow().getLong("credit"))
                 .isEqualTo(7);
+    }
+
+    @Test
+    void aRouteIsFoundByItsTopicUntilItsLeaseEnds() {
+        db.tables().create(memoryTable("routes").key("filter", STRING).key("broker", STRING));
+
+        Set<String> filters = ConcurrentHashMap.newKeySet();
+        filters.add("acme/+/alarm");
+        StandingLease alive = db.leases().keep(Duration.ofSeconds(5), lease -> {
+            for (String filter : filters) {
+                Steps route = new Steps();
+                route.put("routes", with("filter", filter).and("broker", "east"))
+                        .lease(lease);
+                db.run(route);
+            }
+        });
+
+        Scan routes = Scan.of("routes").matchesTopic(with("filter", "acme/pump-1/alarm"));
+        Set<String> brokers =
+                db.reads().list(routes).map(row -> row.getString("broker")).collect(Collectors.toSet());
+
+        assertThat(brokers).containsExactly("east");
+        alive.close();
+        eventually(() -> db.reads().count(routes) == 0);
     }
 
     @Test

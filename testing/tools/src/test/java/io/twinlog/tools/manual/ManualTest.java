@@ -156,7 +156,7 @@ class ManualTest {
     }
 
     private static String withoutVersions(String json) {
-        return json.replaceAll("\"version\":\"[0-9.]+\"", "");
+        return json.replaceAll("\"(version|cursor)\":\"[0-9.]+\"", "");
     }
 
     /** Three dots stand for whatever else is needed. */

@@ -1,0 +1,43 @@
+import { createRequire } from "node:module";
+import { RESERVED_ID } from "./stored-topics.js";
+
+/**
+ * @import { Redis } from "./redis-writes.js"
+ * @import { Persistence } from "./sessions.js"
+ */
+
+// The keys of aedes-persistence-redis.
+export const CLIENTS = "clients";
+/** @param {string} id */
+export const subscriptionsOf = (id) => `client:${encodeURIComponent(id)}`;
+/** @param {string} subscriptions */
+export const ownerOf = (subscriptions) => decodeURIComponent(subscriptions.slice(subscriptionsOf("").length));
+/** @param {string} id */
+export const queueOf = (id) => `outgoing:${encodeURIComponent(id)}`;
+
+/**
+ * That store keeps its connection private. So this watches which one it sends a read to.
+ * @param {Persistence} store
+ * @returns {Redis | undefined}
+ */
+export function connectionOf(store) {
+  const clients = Object.entries(createRequire(process.execPath).cache)
+    .filter(([file]) => /io(redis|valkey).*commander\.js$/i.test(file))
+    .map(([, module]) => module?.exports.default?.prototype)
+    .filter((methods) => methods?.hgetallBuffer);
+  /** @type {any} */
+  let found;
+  const originals = clients.map((methods) => methods.hgetallBuffer);
+  clients.forEach((methods, i) => {
+    methods.hgetallBuffer = function (/** @type {unknown[]} */ ...words) {
+      if (words[0] === subscriptionsOf(RESERVED_ID)) found ??= this;
+      return originals[i].apply(this, words);
+    };
+  });
+  try {
+    store.subscriptionsByClient({ id: RESERVED_ID }).catch(() => {});
+  } finally {
+    clients.forEach((methods, i) => (methods.hgetallBuffer = originals[i]));
+  }
+  return found;
+}

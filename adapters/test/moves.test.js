@@ -1,0 +1,322 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createRequire } from "node:module";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { promisify } from "node:util";
+import { Aedes } from "aedes";
+import { useTwinlog } from "../aedes/src/index.js";
+import { freePort, home, serve, Site, until } from "./harness.js";
+import { RawDevice } from "./raw-device.js";
+
+const require = createRequire(import.meta.url);
+
+describe("A device that moves between brokers", { timeout: 900_000 }, () => {
+  const site = new Site();
+  /** @type {(() => unknown)[]} */
+  const stops = [];
+  /** By their names. Each has a `port`. @type {Record<string, any>} */
+  const brokers = {};
+  /** What Aedes has warned of, and has set aside. @type {string[]} */
+  const reports = [];
+
+  /** @type {(name: string, persistence?: any, mq?: unknown) => Promise<void>} */
+  async function startAedes(name, persistence, mq) {
+    const agent = await site.startAgent(name);
+    /** @type {any} */
+    const broker = await Aedes.createBroker({
+      persistence,
+      mq,
+      authorizePublish: (client, packet, done) => Promise.resolve(broker.hook?.(client, packet)).then(() => done(null)),
+    });
+    stops.push(promisify(broker.close.bind(broker)), () => persistence?.destroy());
+    broker.on("undelivered", (/** @type {any} */ { payload }, /** @type {string} */ id) =>
+      reports.push(`${id} ${payload}`),
+    );
+    await useTwinlog(broker, { socket: site.socketOf(name), timeoutMs: 300_000, warn: (text) => reports.push(text) })
+      .ready;
+    brokers[name] = Object.assign(broker, { agent, port: await serve(broker) });
+  }
+
+  async function startArtemis() {
+    const port = await freePort();
+    const program = site.start([join(home, "examples/artemis/run"), "artemis", `${port}`]);
+    await (await program.printed("Artemis is listening")).printed("Twinlog admits");
+    brokers.artemis = { port };
+  }
+
+  before(async () => {
+    await site.up(1);
+    const [address, address12] = [await site.startRedis(), await site.startRedis()];
+    const inRedis = () => require("aedes-persistence-redis")(address);
+    await Promise.all([
+      startAedes("memory"),
+      startAedes("other"),
+      startAedes("redis", inRedis()).then(() => startAedes("twin", inRedis(), brokers.redis.mq)),
+      startAedes("redis-12", require("aedes-persistence-redis-12")(address12)),
+      startArtemis(),
+      site.twinlog("users add ada --roles devices", "key"),
+    ]);
+  });
+
+  after(async () => {
+    for (const stop of stops) await stop();
+    await site.close();
+  });
+
+  /** @type {(name: string, id: string) => ReturnType<Site["connect"]>} */
+  const resume = (name, id) => site.connectPatiently(brokers[name].port, id, { clean: false });
+
+  /** @type {(name: string, id: string, ...filters: string[]) => Promise<boolean>} */
+  async function visit(name, id, ...filters) {
+    const device = await resume(name, id);
+    if (filters.length > 0) await device.subscribeAsync(filters, { qos: 2 });
+    await device.endAsync();
+    return device.hadSession;
+  }
+
+  /** Aedes answers a message of QoS 2 once it has queued it. @type {(name: string, topic: string, text: string) => Promise<void>} */
+  async function send(name, topic, text) {
+    const sender = await site.connectPatiently(brokers[name].port, "sender");
+    await sender.publishAsync(topic, text, { qos: 2 });
+    await sender.endAsync();
+  }
+
+  /** All that a device has got, once a last message has come back to it. @param {Awaited<ReturnType<Site["connect"]>>} device */
+  async function heardBy(device) {
+    const echo = `echo/${device.options.clientId}`;
+    await device.subscribeAsync(echo, { qos: 2 });
+    await device.publishAsync(echo, "", { qos: 2 });
+    await until(() => device.received.includes(`${echo} `));
+    await device.unsubscribeAsync(echo);
+    await device.endAsync();
+    return device.received.slice(0, -1).map((line) => line.split(" ")[1]);
+  }
+
+  /** Gives what each of these brokers publishes on a topic. @type {(topic: string, ...names: string[]) => Promise<() => Promise<string[]>>} */
+  async function listen(topic, ...names) {
+    const readers = await Promise.all(
+      names.map((name) => site.connectPatiently(brokers[name].port, `${name}/${topic}`)),
+    );
+    await Promise.all(readers.map((reader) => reader.subscribeAsync(topic, { qos: 2 })));
+    return async () => (await Promise.all(readers.map(heardBy))).flat();
+  }
+
+  const routes = [
+    ["memory", "other"],
+    ["redis", "other"],
+    ["redis-12", "redis"],
+    ["memory", "artemis"],
+    ["artemis", "redis"],
+  ];
+
+  for (const [here, there] of routes) {
+    /** @type {(name: string, scenario: (id: string) => Promise<void>) => unknown} */
+    const scenario = (name, run) => test(`from ${here} to ${there}, ${name}`, () => run(`${here}-${there}-${++count}`));
+    let count = 0;
+
+    scenario("uses a number again that it has released there", async (id) => {
+      const heard = await listen(id, here);
+      const first = await RawDevice.connect(brokers[here].port, id);
+      await first.subscribe("orders");
+      await first.publish(id, "same");
+      await (await RawDevice.connect(brokers[there].port, id)).release();
+      const back = await RawDevice.connect(brokers[here].port, id);
+      await back.publish(id, "same", true);
+      await back.release();
+      assert.deepEqual(await heard(), ["same", "same"]);
+    });
+
+    scenario("has a message of QoS 2 delivered once, wherever it repeats it", async (id) => {
+      const heard = await listen(id, here, there);
+      const first = await RawDevice.connect(brokers[here].port, id);
+      await first.publish(id, "once");
+      const second = await RawDevice.connect(brokers[there].port, id);
+      await second.publish(id, "once", true);
+      second.leave();
+      const back = await RawDevice.connect(brokers[here].port, id);
+      await back.publish(id, "once", true);
+      await back.release();
+      assert.deepEqual(await heard(), ["once"]);
+    });
+
+    scenario("is heard if it begins its numbers again", async (id) => {
+      const heard = await listen(id, there);
+      await (await RawDevice.connect(brokers[here].port, id)).publish(id, "same");
+      const second = await RawDevice.connect(brokers[there].port, id);
+      await second.publish(id, "same");
+      await second.release();
+      assert.deepEqual(await heard(), ["same"]);
+    });
+
+    scenario("does not resume the session that it has left behind", async (id) => {
+      assert.deepEqual([await visit(here, id, id), await visit(here, id)], [false, true]);
+      assert.equal(await visit(there, id), false);
+      await send(here, id, "unwanted");
+      const back = await resume(here, id);
+      assert.deepEqual([back.hadSession, await heardBy(back)], [false, []]);
+    });
+
+    if (here === "artemis") continue;
+
+    scenario("gets its backlog by subscribing again, and the rest is set aside", async (id) => {
+      await visit(here, id, `${id}/#`);
+      for (const text of ["rest", "one", "two"]) await send(here, `${id}/${text === "rest" ? "b" : "a"}`, text);
+      await visit(there, id);
+      assert.equal(await visit(here, id), false);
+      const back = await resume(here, id);
+      await back.subscribeAsync(`${id}/a`, { qos: 1 });
+      await until(() => back.received.length === 2);
+      assert.deepEqual(await heardBy(back), ["one", "two"]);
+      assert.ok(!reports.includes(`${id} rest`));
+
+      await send(here, `${id}/a`, "three");
+      const again = await resume(here, id);
+      assert.deepEqual([again.hadSession, await heardBy(again)], [true, ["three"]]);
+      assert.deepEqual(
+        reports.filter((text) => text.includes(id)).map((text) => text.split(",")[0]),
+        [`Set aside 1 of the messages for "${id}"`, `${id} rest`],
+      );
+      assert.deepEqual(await heardBy(await resume(here, id)), []);
+    });
+
+    scenario("has nothing more queued for it", async (id) => {
+      await visit(here, id, id);
+      await visit(there, id);
+      await until(async () => (await brokers[here].persistence.subscriptionsByTopic(id)).length === 0);
+    });
+
+    scenario("gets nothing unasked that was queued before its broker heard of the move", async (id) => {
+      await visit(here, id, id);
+      await until(async () => (await site.brokersOf(id)).length === 0);
+      await brokers[here].agent.whilePaused(async () => {
+        await visit(there, id);
+        await promisify(brokers[here].publish.bind(brokers[here]))({ topic: id, payload: "unwanted", qos: 1 });
+      });
+      assert.deepEqual(await heardBy(await resume(here, id)), []);
+    });
+
+    scenario("is sent no release from the session that it has left behind", async (id) => {
+      const first = await RawDevice.connect(brokers[here].port, id);
+      await first.subscribe(id);
+      await send(here, id, "half");
+      await first.ask({ cmd: "pubrec", messageId: (await first.next("publish")).messageId }, "pubrel");
+      await visit(there, id);
+      const back = await RawDevice.connect(brokers[here].port, id);
+      await back.subscribe(id);
+      await send(here, id, "last");
+      assert.deepEqual([`${(await back.next("publish")).payload}`, back.unread], ["last", []]);
+    });
+  }
+
+  test("keeps its backlog while messages come that match two of its filters", async () => {
+    await visit("memory", "overlap", "overlap/old");
+    await send("memory", "overlap/old", "kept");
+    await visit("other", "overlap");
+    const back = await resume("memory", "overlap");
+    await back.subscribeAsync(["live/+", "live/#"], { qos: 2 });
+    await send("memory", "live/news", "live");
+    await back.subscribeAsync("overlap/old", { qos: 2 });
+    assert.deepEqual(await heardBy(back), ["live", "kept"]);
+  });
+
+  test("keeps its session among the brokers of one Redis", async () => {
+    const heard = await listen("bill", "twin");
+    const first = await RawDevice.connect(brokers.redis.port, "sharer");
+    await first.subscribe("sharer");
+    await first.publish("bill", "once");
+    const second = await RawDevice.connect(brokers.twin.port, "sharer");
+    await second.publish("bill", "once", true);
+    await second.release();
+    second.leave();
+    await until(async () => (await site.brokersOf("sharer")).length === 0);
+    await send("twin", "sharer", "queued");
+    const back = await resume("redis", "sharer");
+    assert.deepEqual([back.hadSession, await heardBy(back), await heard()], [true, ["queued"], ["once"]]);
+  });
+
+  for (const name of ["memory", "redis", "redis-12"]) {
+    test(`is heard on ${name}, though a broker that woke up has stored its number again`, async () => {
+      const id = `woken-${name}`;
+      const heard = await listen(id, name);
+      const store = brokers[name].persistence;
+      const put = store.incomingStorePacket;
+      let repeatWrite = async () => {};
+      store.incomingStorePacket = (/** @type {unknown[]} */ ...words) => (repeatWrite = () => put(...words))();
+      const first = await RawDevice.connect(brokers[name].port, id);
+      await first.publish(id, "old");
+      store.incomingStorePacket = put;
+      await first.release();
+      const device = await RawDevice.connect(brokers[name].port, id);
+      for (const text of ["old", "new"]) {
+        await repeatWrite();
+        await device.publish(id, text, text === "new");
+        await device.release();
+      }
+      assert.deepEqual(await heard(), ["old", "old", "new"]);
+    });
+  }
+
+  test("has a message delivered once that a hook was changing as it moved", async (t) => {
+    const heard = await listen("hooked", "memory", "other");
+    const { memory } = brokers;
+    t.after(() => (memory.hook = undefined));
+    const isInHook = new Promise((resolve) => {
+      /** @type {(client: import("aedes").Client, packet: any) => Promise<void>} */
+      memory.hook = async (client, packet) => {
+        resolve((memory.hook = undefined));
+        await once(client.conn, "close");
+        await nextTurn();
+        packet.payload = "changed";
+      };
+    });
+    const first = await RawDevice.connect(memory.port, "hooked");
+    first.send({ cmd: "publish", topic: "hooked", payload: "once", qos: 2, messageId: 1 });
+    await isInHook;
+    await (await RawDevice.connect(brokers.other.port, "hooked")).publish("hooked", "once", true);
+    assert.deepEqual(await heard(), ["changed"]);
+  });
+
+  test("has a message delivered once, though it left while its agent was down", async () => {
+    const heard = await listen("unaided", "memory", "other");
+    const { memory } = brokers;
+    const first = await RawDevice.connect(memory.port, "unaided");
+    await first.publish("unaided", "once");
+    await memory.agent.stop();
+    first.leave();
+    await until(() => !memory.clients.unaided);
+    memory.agent = await site.startAgent("memory");
+    await until(async () => /"unaided".*"receipts":"[^"]/.test(await site.twinlog("scan mqtt_sessions --json")));
+    await (await RawDevice.connect(brokers.other.port, "unaided")).publish("unaided", "once", true);
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("resumes no session at another broker of the Redis that it has left", async () => {
+    await visit("redis", "leaver", "leaver");
+    await visit("other", "leaver");
+    assert.deepEqual([await visit("twin", "leaver", "leaver"), await visit("redis", "leaver")], [false, true]);
+  });
+
+  test("has a message delivered once that it repeats without DUP where it sent it", async () => {
+    const heard = await listen("unmarked", "memory");
+    await (await RawDevice.connect(brokers.memory.port, "unmarked")).publish("unmarked", "once");
+    await (await RawDevice.connect(brokers.memory.port, "unmarked")).publish("unmarked", "once");
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("is heard though a restore has undone the clean start that ended its numbers", async () => {
+    const { port } = brokers.memory;
+    const first = await RawDevice.connect(port, "undone");
+    await first.publish("undone", "same");
+    first.leave();
+    await until(async () => (await site.brokersOf("undone")).length === 0);
+    await site.twinlog("backup --to backup");
+    await (await site.connectPatiently(brokers.other.port, "undone")).endAsync();
+    await until(async () => (await site.brokersOf("undone")).length === 0);
+    await site.restore("backup");
+    const heard = await listen("undone", "memory");
+    await (await RawDevice.connect(port, "undone")).publish("undone", "same");
+    assert.deepEqual(await heard(), ["same"]);
+  });
+});

@@ -1,0 +1,67 @@
+import { connect } from "node:net";
+import mqttPacket from "mqtt-packet";
+import { until } from "./harness.js";
+
+/** A device with a lasting session, which sends only what it is told to. */
+export class RawDevice {
+  /** @type {any[]} */
+  unread = [];
+  #socket;
+
+  /** @param {number} port */
+  constructor(port) {
+    const parser = mqttPacket.parser().on("packet", (packet) => this.unread.push(packet));
+    this.#socket = connect(port, "127.0.0.1")
+      .on("data", (bytes) => parser.parse(bytes))
+      .on("error", () => {});
+  }
+
+  /** Tries again while the server is unavailable. @type {(port: number, clientId: string) => Promise<RawDevice>} */
+  static async connect(port, clientId) {
+    const device = new RawDevice(port);
+    const login = { clientId, clean: false, username: "ada", password: Buffer.from("key"), keepalive: 0 };
+    const { returnCode } = await device.ask({ cmd: "connect", ...login }, "connack");
+    if (returnCode === 3) return RawDevice.connect(port, clientId);
+    if (returnCode !== 0) throw new Error(`CONNACK ${returnCode}`);
+    return device;
+  }
+
+  /** @param {any} packet */
+  send(packet) {
+    this.#socket.write(mqttPacket.generate(packet));
+  }
+
+  /** @param {string} cmd */
+  async next(cmd) {
+    const find = () => this.unread.findIndex((packet) => packet.cmd === cmd);
+    await until(
+      () => find() >= 0,
+      () => `no ${cmd} came`,
+    );
+    return this.unread.splice(find(), 1)[0];
+  }
+
+  /** @type {(packet: any, answer: string) => Promise<any>} */
+  ask(packet, answer) {
+    this.send(packet);
+    return this.next(answer);
+  }
+
+  /** Sends a message of QoS 2 with the number 1. @type {(topic: string, payload: string, dup?: boolean) => Promise<unknown>} */
+  publish(topic, payload, dup = false) {
+    return this.ask({ cmd: "publish", topic, payload, qos: 2, messageId: 1, dup }, "pubrec");
+  }
+
+  release() {
+    return this.ask({ cmd: "pubrel", messageId: 1 }, "pubcomp");
+  }
+
+  /** @param {string} topic */
+  subscribe(topic) {
+    return this.ask({ cmd: "subscribe", messageId: 2, subscriptions: [{ topic, qos: 2 }] }, "suback");
+  }
+
+  leave() {
+    this.#socket.destroy();
+  }
+}

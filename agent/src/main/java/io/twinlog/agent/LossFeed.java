@@ -1,0 +1,138 @@
+package io.twinlog.agent;
+
+import io.twinlog.broker.Broker;
+import io.twinlog.broker.Checkpoint;
+import io.twinlog.broker.policy.Subject;
+import io.twinlog.client.Twinlog;
+import io.twinlog.client.Watch;
+import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers {@link Losses} from the watches on the users and the policies. It begins at the broker's {@link Checkpoint}, so it also
+ * gives those of the time in which the agent was down. One thread takes them, and any may ask {@link #enforcedFor}.
+ */
+final class LossFeed {
+    private static final long SAVE_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** That of one pair of watches. */
+    private static final class Progress {
+        final Map<String, Version> through = new HashMap<>();
+        boolean hasEnded;
+    }
+
+    private final Broker broker;
+    private final Checkpoint checkpoint;
+    private final List<Watch> watches = new ArrayList<>();
+    private long savedAtNanos;
+
+    // The rest is guarded by this object.
+    private Progress progress = new Progress();
+
+    private Losses gathering = new Losses();
+    private Losses taken = new Losses();
+    private @Nullable Version takenThrough;
+
+    LossFeed(Broker broker) {
+        this.broker = broker;
+        this.checkpoint = new Checkpoint(broker);
+        taken.enforced.complete(true);
+    }
+
+    /** Completes once no connection of this user is due to be closed, so that a new one is not closed with them. */
+    synchronized CompletableFuture<?> enforcedFor(String user) {
+        return gathering.mayConcern(user)
+                ? gathering.enforced
+                : taken.mayConcern(user) ? taken.enforced : CompletableFuture.completedFuture(true);
+    }
+
+    /** For a loss that no single change shows. */
+    synchronized void noteNarrowed(Subject subject) {
+        gathering.noteNarrowed(subject);
+    }
+
+    /** Gives the same ones until they are {@link Losses#enforced}. */
+    Losses take() {
+        follow();
+        synchronized (this) {
+            if (taken.enforced.isDone()) {
+                taken = gathering;
+                gathering = new Losses();
+                takenThrough = Collections.min(progress.through.values());
+            }
+            return taken;
+        }
+    }
+
+    /** Moves the checkpoint past the losses that were taken last. It does not wait, since an older one only closes them again. */
+    void noteEnforced() {
+        Version version;
+        synchronized (this) {
+            version = takenThrough;
+            if (version == null || (taken.isEmpty() && System.nanoTime() - savedAtNanos < SAVE_PERIOD_NANOS)) {
+                return;
+            }
+        }
+        savedAtNanos = System.nanoTime();
+        var _ = checkpoint.save(version);
+    }
+
+    private void follow() {
+        Progress reached = new Progress();
+        boolean missesChanges;
+        synchronized (this) {
+            if (watches.size() == 2 && !progress.hasEnded) {
+                return;
+            }
+            missesChanges = progress.hasEnded;
+        }
+        stop();
+        broker.readyToResume().join();
+        Version after = missesChanges ? null : checkpoint.load().join().orElse(null);
+        synchronized (this) {
+            progress = reached;
+            takenThrough = null;
+            if (after == null) {
+                gathering.noteGap();
+            }
+        }
+        watch(broker.tableOfUsers(), after, reached, Losses::noteUser);
+        watch(broker.tableOfPolicies(), after, reached, Losses::notePolicy);
+    }
+
+    private void watch(
+            String table, @Nullable Version after, Progress reached, BiConsumer<Losses, WatchEvent.Change> note) {
+        Twinlog db = broker.db();
+        Watch watch = db.watch(table, List.of(), after, event -> {
+            synchronized (this) {
+                if (event instanceof WatchEvent.Changes batch) {
+                    batch.changes().forEach(change -> note.accept(gathering, change));
+                    reached.through.put(table, batch.through());
+                } else if (event instanceof WatchEvent.Gap gap) {
+                    gathering.noteGap();
+                    reached.through.put(table, gap.resumesAfter());
+                } else if (event instanceof WatchEvent.Ended) {
+                    reached.hasEnded = true;
+                }
+            }
+        });
+        watches.add(watch);
+        synchronized (this) {
+            reached.through.putIfAbsent(table, watch.start());
+        }
+    }
+
+    private void stop() {
+        watches.forEach(Watch::close);
+        watches.clear();
+    }
+}

@@ -1,0 +1,136 @@
+package io.twinlog.agent;
+
+import io.twinlog.agent.RabbitMqManagement.Connected;
+import io.twinlog.broker.Broker;
+import io.twinlog.broker.Login;
+import io.twinlog.broker.Membership;
+import io.twinlog.broker.policy.Rights;
+import io.twinlog.broker.policy.Subject;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Closes the connections of each user that loses a right. RabbitMQ keeps the answers that a connection has had, so nothing less
+ * would end one.
+ */
+final class RabbitMqConnections implements AutoCloseable {
+    /** A login that was allowed just before a change takes a moment to become a connection that RabbitMQ lists. */
+    private static final Duration SETTLING = Duration.ofMillis(250);
+
+    private static final int MOST_LOOKS = 8;
+
+    /** Few enough that a loss does not wait for them. */
+    private static final int INHERITED_OF_A_ROUND = 2048;
+
+    /** Without one, the rules that have {@code %c} would not apply. */
+    private static final String ANY_CLIENT = "any";
+
+    private final Broker broker;
+    private final RabbitMqManagement management;
+    private final RabbitMqTopics topics;
+    private final LossFeed feed;
+    private final Runnable onLosses;
+    private final Rounds rounds = new Rounds("close RabbitMQ's connections whose rights have ended", this::enforce);
+    private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+
+    /** Those that may have been allowed a {@code $} topic while they were not confined. */
+    private final Set<String> dollarUsers = ConcurrentHashMap.newKeySet();
+
+    /** Those from before this agent started, until it has looked at their names. */
+    private final Set<Connected> inherited = ConcurrentHashMap.newKeySet();
+
+    RabbitMqConnections(Broker broker, RabbitMqManagement management, RabbitMqTopics topics, Runnable onLosses) {
+        this.broker = broker;
+        this.management = management;
+        this.topics = topics;
+        this.feed = new LossFeed(broker);
+        this.onLosses = onLosses;
+    }
+
+    void start() {
+        rounds.start();
+    }
+
+    /** Completes once the user may log in. Nobody does before the agent has shown that it could close the connection again. */
+    CompletableFuture<?> awaitTurnOf(String user) {
+        return rounds.await(started.thenCompose(_ -> feed.enforcedFor(user)));
+    }
+
+    void noteDollarTopic(String user) {
+        dollarUsers.add(user);
+    }
+
+    private void enforce() throws InterruptedException {
+        topics.takeOverlapped().forEach(feed::noteNarrowed);
+        Losses losses = feed.take();
+        if (!started.isDone()) {
+            inherited.addAll(management.connected());
+            inherited.forEach(connected -> dollarUsers.add(connected.user()));
+        }
+        if (!losses.isEmpty()) {
+            Thread.sleep(SETTLING);
+            Set<String> closed = ConcurrentHashMap.newKeySet();
+            Rounds.forEach(
+                    management.connectedUsers().stream()
+                            .filter(user -> losses.mayConcern(user) && RabbitMqManagement.canName(user))
+                            .toList(),
+                    user -> {
+                        if (losses.end(user) || endsItsTopics(user, losses)) {
+                            management.closeConnectionsOf(user);
+                            dollarUsers.remove(user);
+                            closed.add(user);
+                        }
+                    });
+            awaitLeaving(closed);
+            onLosses.run();
+        }
+        losses.enforced.complete(true);
+        started.complete(true);
+        feed.noteEnforced();
+        inheritSome();
+    }
+
+    private void inheritSome() {
+        Rounds.forEach(inherited.stream().limit(INHERITED_OF_A_ROUND).toList(), connected -> {
+            if (topics.inherit(connected)) {
+                feed.noteNarrowed(Subject.user(connected.user()));
+            }
+            inherited.remove(connected);
+        });
+    }
+
+    /**
+     * Until a connection has gone, it can bind again on an answer that RabbitMQ has kept. The wait is bounded, since another node of
+     * RabbitMQ may have admitted the user anew.
+     */
+    private void awaitLeaving(Set<String> users) throws InterruptedException {
+        for (int looks = 0;
+                looks < MOST_LOOKS && !users.isEmpty() && !Collections.disjoint(users, management.connectedUsers());
+                looks++) {
+            Thread.sleep(SETTLING);
+        }
+    }
+
+    /** A user without a row is RabbitMQ's own. */
+    private boolean endsItsTopics(String user, Losses losses) {
+        Login now = topics.readAfresh(user).join().login();
+        return now.roles().isPresent()
+                && (losses.end(user, now.rightsAs(null), dollarUsers.contains(user))
+                        || losses.formerMembershipOf(user)
+                                .filter(former -> gaveMore(former, now.rightsAs(ANY_CLIENT)))
+                                .isPresent());
+    }
+
+    private boolean gaveMore(Membership former, Rights now) {
+        Rights before = former.rights(broker, ANY_CLIENT).join();
+        return !now.publish().cover(before.publish()) || !now.subscribe().cover(before.subscribe());
+    }
+
+    @Override
+    public void close() {
+        rounds.close();
+    }
+}

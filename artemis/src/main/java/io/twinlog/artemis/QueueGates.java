@@ -1,0 +1,117 @@
+package io.twinlog.artemis;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
+import org.apache.activemq.artemis.core.filter.Filter;
+import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
+import org.apache.activemq.artemis.core.postoffice.impl.LocalQueueBinding;
+import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+
+/**
+ * Shuts queues to new messages, by a filter that matches nothing. Peers would go on choosing a disabled queue, which drops messages.
+ * Changes are made under the post office's lock.
+ *
+ * <p>The queue's own record keeps the open filter. Artemis gives that one to the queue's pages, and to each broker that joins. A
+ * broker two hops away hears of no other, and so goes on sending.
+ */
+final class QueueGates {
+    private static final String SHUT = "FALSE AND ";
+
+    /** A peer may still take such a queue for shut. */
+    private static final String REOPENED = "open";
+
+    private final ActiveMQServer server;
+
+    /** By each queue's ID, the ID of its first message that came too late, or {@link #REOPENED}. */
+    private final JournalMap gates;
+
+    QueueGates(ActiveMQServer server) {
+        this.server = server;
+        this.gates = new JournalMap(server, "twinlog.queues.gates");
+    }
+
+    /** Call it before a message can be routed. Returns the queues that are shut. */
+    List<Queue> load() throws Exception {
+        gates.load();
+        List<Queue> known = known();
+        Set<String> existing = known.stream().map(QueueGates::keyOf).collect(Collectors.toSet());
+        gates.keys().forEach(key -> gates.removeIf(key, any -> !existing.contains(key)));
+        applyAll(known);
+        return known.stream().filter(this::isShut).toList();
+    }
+
+    private List<Queue> known() {
+        return server.getPostOffice()
+                .getAllBindings()
+                .filter(LocalQueueBinding.class::isInstance)
+                .map(binding -> ((LocalQueueBinding) binding).getQueue())
+                .filter(queue -> gates.get(keyOf(queue)) != null)
+                .toList();
+    }
+
+    boolean isShut(Queue queue) {
+        return firstLate(queue).isPresent();
+    }
+
+    /** Empty if the queue is open. */
+    Optional<Long> firstLate(Queue queue) {
+        return Optional.ofNullable(gates.get(keyOf(queue)))
+                .filter(gate -> !gate.equals(REOPENED))
+                .map(Long::valueOf);
+    }
+
+    void shut(Queue queue, long firstLate) throws Exception {
+        gates.put(keyOf(queue), Long.toString(firstLate));
+        apply(queue);
+    }
+
+    void open(Queue queue) throws Exception {
+        gates.put(keyOf(queue), REOPENED);
+        apply(queue);
+    }
+
+    void afterDestroy(Queue queue) {
+        gates.remove(keyOf(queue));
+    }
+
+    /** A peer that joins again asks for all queues, but keeps the filters that it had. So it is told those again. */
+    void afterSend(Message message) {
+        if (server.getConfiguration().getManagementAddress().equals(message.getAddressSimpleString())
+                && "sendQueueInfoToQueue".equals(message.getStringProperty(ManagementHelper.HDR_OPERATION_NAME))) {
+            var unused = BrokerTask.start(server, () -> applyAll(known()));
+        }
+    }
+
+    private void applyAll(List<Queue> queues) throws Exception {
+        for (Queue queue : queues) {
+            synchronized (server.getPostOffice()) {
+                apply(queue);
+            }
+        }
+    }
+
+    private void apply(Queue queue) throws Exception {
+        if (!(server.getPostOffice().getBinding(queue.getName()) instanceof LocalQueueBinding binding)
+                || !binding.getID().equals(queue.getID())) {
+            return;
+        }
+        String present = Objects.toString(Filter.toFilterString(queue.getFilter()), "TRUE");
+        String open = present.startsWith(SHUT) ? present.substring(SHUT.length()) : present;
+        queue.setFilter(FilterImpl.createFilter(isShut(queue) ? SHUT + open : open));
+        Routes.of(server)
+                .getExistingBindingsForRoutingAddress(queue.getAddress())
+                .updated(binding);
+        ((PostOfficeImpl) server.getPostOffice()).notifyBindingUpdatedForQueue(binding);
+    }
+
+    private static String keyOf(Queue queue) {
+        return queue.getID().toString();
+    }
+}

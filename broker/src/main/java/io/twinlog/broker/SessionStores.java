@@ -1,0 +1,150 @@
+package io.twinlog.broker;
+
+import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.client.Terms.all;
+import static io.twinlog.client.Terms.any;
+import static io.twinlog.client.Terms.equal;
+import static io.twinlog.client.Terms.not;
+import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.BOOL;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
+
+import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.program.Condition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The brokers that store sessions, each with the cluster in which it last listed them all. A restore makes another cluster, so it is
+ * known at once which brokers may have sessions that the backup lacks, even if they are down.
+ *
+ * @param tables what the tables' names start with
+ */
+public record SessionStores(Twinlog db, String tables) {
+    private static final long NO_CLUSTER = 0;
+
+    static TableDefinition definition(String tables) {
+        return diskTable(tables + "_stores")
+                .key("broker", STRING)
+                .column("listedIn", INT64)
+                // Whether it has sent no list, and so has only the sessions that it admitted.
+                .column("assumed", BOOL)
+                .build();
+    }
+
+    private String table() {
+        return definition(tables).name();
+    }
+
+    /** For each broker, whether this cluster has had a whole list of its sessions. */
+    public CompletableFuture<SortedMap<String, Boolean>> listAsync() {
+        SortedMap<String, Boolean> all = new TreeMap<>();
+        return Rows.list(
+                        db,
+                        Scan.of(table()),
+                        row -> all.put(
+                                row.getString("broker"),
+                                Rows.has(row, "listedIn") && row.getLong("listedIn") == db.clusterId()))
+                .thenApply(listed -> all);
+    }
+
+    /** For a broker that keeps a session, and may never list any. */
+    CompletableFuture<?> noteKeeping(String broker) {
+        return putIf(RowStep::missing, broker, db.clusterId(), true);
+    }
+
+    /** A broker that has listed its sessions in this cluster before stays listed, so that a restart holds nobody up. */
+    CompletableFuture<?> noteUnlisted(String broker) {
+        return putIf(row -> any(row.missing(), equal(row.column("assumed"), value(true))), broker, NO_CLUSTER, false);
+    }
+
+    /** Every audit ends with this, and every broker reads the table after a change. */
+    CompletableFuture<?> noteListed(String broker) {
+        return putIf(
+                row -> not(all(
+                        equal(row.column("listedIn"), value(db.clusterId())),
+                        equal(row.column("assumed"), value(false)))),
+                broker,
+                db.clusterId(),
+                false);
+    }
+
+    private CompletableFuture<?> putIf(
+            Function<RowStep, Condition> isDue, String broker, long listedIn, boolean isAssumed) {
+        Steps steps = new Steps();
+        steps.when(
+                isDue.apply(steps.get(table(), with("broker", broker))),
+                () -> steps.put(
+                        table(),
+                        with("broker", broker).and("listedIn", listedIn).and("assumed", isAssumed)));
+        return db.runAsync(steps);
+    }
+
+    /** One broker's list does for the others that share its store, some of which may be gone. */
+    CompletableFuture<?> noteShared(Collection<String> sharing) {
+        return noteListedIf(sharing::contains);
+    }
+
+    private CompletableFuture<List<String>> noteListedIf(Predicate<String> isChosen) {
+        return listAsync().thenCompose(all -> {
+            List<String> chosen = unlistedAmong(all).stream().filter(isChosen).toList();
+            return SessionRows.inBatches(
+                            chosen,
+                            batch -> CompletableFuture.allOf(
+                                    batch.stream().map(this::noteListed).toArray(CompletableFuture<?>[]::new)))
+                    .thenApply(noted -> chosen);
+        });
+    }
+
+    static List<String> unlistedAmong(SortedMap<String, Boolean> stores) {
+        return stores.entrySet().stream()
+                .filter(each -> !each.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /**
+     * Counts every broker as having listed its sessions. What the records have of them stays. It blocks.
+     *
+     * @return the brokers that were awaited
+     */
+    public List<String> stopWaiting() {
+        return db.threads().await(() -> noteListedIf(broker -> true));
+    }
+
+    /**
+     * Takes a broker whose sessions are gone for good out of all records, which frees their client IDs. It blocks, and reads every row
+     * of the table of sessions.
+     *
+     * @return the number of sessions that it had, or nothing if no record names it
+     */
+    public OptionalLong forget(String broker) {
+        SessionRows rows = new SessionRows(db, tables);
+        List<String> listed = new ArrayList<>();
+        db.reads()
+                .list(Scan.of(rows.table()))
+                .filter(row -> rows.holdersIn(row).has(broker))
+                .forEach(row -> listed.add(row.getString("client")));
+        var unused =
+                db.threads().await(() -> rows.change(listed, (clientId, row) -> row.without(broker), Runnable::run));
+        return db.delete(table(), with("broker", broker)).isEmpty() && listed.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(listed.stream()
+                        .filter(id -> !id.equals(UnlistedSessions.ANY_CLIENT))
+                        .count());
+    }
+}

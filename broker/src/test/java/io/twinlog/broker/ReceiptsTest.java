@@ -1,0 +1,53 @@
+package io.twinlog.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.protocol.Failure;
+import java.nio.ByteBuffer;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReceiptsTest {
+    @Test
+    void onlyTheSameMessageWithItsFlagIsARepeat() {
+        int digest = Receipts.digest("a/b", ByteBuffer.wrap("on".getBytes(UTF_8)));
+        Receipts receipts = new Receipts();
+        receipts.accepted(7, digest);
+
+        // printf 'a/b\0on' | sha256sum
+        assertThat(receipts.text()).isEqualTo("7:c9c16dd8");
+        assertThat(receipts.isRepeat(7, true, digest)).isTrue();
+        assertThat(receipts.isRepeat(7, false, digest)).isFalse();
+        assertThat(receipts.isRepeat(8, true, digest)).isFalse();
+        assertThat(receipts.isRepeat(7, true, digest + 1)).isFalse();
+        receipts.released(7);
+        assertThat(receipts.isRepeat(7, true, digest)).isFalse();
+    }
+
+    @Test
+    void anyTextIsReadBackOrRefusedWhole() {
+        Random random = new Random(1);
+        for (int round = 0; round < 2000; round++) {
+            Receipts written = new Receipts();
+            random.ints(random.nextInt(5), 1, 65_536).forEach(number -> written.accepted(number, random.nextInt()));
+            Receipts read = new Receipts();
+            read.replaceWith(written.text());
+            assertThat(read.text()).isEqualTo(written.text());
+
+            StringBuilder spoiled = new StringBuilder(written.text());
+            spoiled.insert(random.nextInt(spoiled.length() + 1), ":xG-\u0000é".charAt(random.nextInt(6)));
+            assertThatThrownBy(() -> read.replaceWith(spoiled.toString())).isInstanceOf(Failure.class);
+            assertThat(read.text()).isEqualTo(written.text());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0:00000000", "65536:00000000", "7", "7:0", "7:000000000"})
+    void whatNoPacketCanHaveIsRefused(String text) {
+        assertThatThrownBy(() -> new Receipts().replaceWith(text)).hasMessageContaining(text);
+    }
+}

@@ -1,0 +1,148 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.node.activity.AuditEntry;
+import io.twinlog.node.watches.AuditReads;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.activity.Audit;
+import io.twinlog.server.admin.Operator;
+import io.twinlog.server.backup.BackedUpAudit;
+import io.twinlog.server.json.Problem;
+import io.twinlog.server.json.Records;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(description = "Print who changed what, and what was refused, the oldest first. With --json, one entry a line.")
+final class AuditCommand extends ClientCommand {
+    private static final long POLL_MILLIS = 250;
+    private static final long LONGEST_PAUSE_MILLIS = 4000;
+
+    @Option(
+            names = "--since",
+            paramLabel = "AGE|TIME",
+            description = "Such as 15m, 7d or 2027-01-08T14:30:00Z. Default: all, or with --follow from now on.")
+    @Nullable
+    String since;
+
+    @Option(names = "--after", paramLabel = "VERSION", description = "Go on after the entries of this version.")
+    @Nullable
+    String after;
+
+    @Option(names = "--follow", description = "Go on printing entries as they come. It waits out an outage.")
+    boolean follows;
+
+    @Option(names = "--actions", description = "Only administrative actions and refusals, without other commits.")
+    boolean actionsOnly;
+
+    @Option(names = "--credential", paramLabel = "NAME", description = "Only this one's.")
+    String credential = "";
+
+    @Option(names = "--table", paramLabel = "TABLE", description = "Only what wrote or changed this table.")
+    String table = "";
+
+    @Option(
+            names = "--from",
+            paramLabel = "DIR",
+            description = "Read the commits of a continuous backup. The cluster gives only the tables' names.")
+    @Nullable
+    Path backup;
+
+    private final TextTable text = new TextTable("TIME", "VERSION", "CREDENTIAL", "ADDRESS", "ACTION", "WHAT");
+    private boolean hasReachedCommits;
+
+    @Override
+    int run(Twinlog db) throws IOException, InterruptedException {
+        String start = after == null && since == null && follows
+                ? new Operator(db).status().join().version()
+                : after;
+        AuditReads.Query query = new AuditReads.Query(
+                start == null ? Version.ZERO : Version.parse(start),
+                since == null ? 0 : Audit.parseSince(since, System.currentTimeMillis()),
+                actionsOnly,
+                credential,
+                table,
+                Audit.MOST_LINES);
+        if (backup != null && follows) {
+            throw ErrorCode.BAD_REQUEST.failure("--follow reads a cluster, and not a backup");
+        } else if (backup != null) {
+            BackedUpAudit.read(backup, query, db.tables().schema(), this::show);
+            return ExitCodes.OK;
+        }
+        for (boolean first = true; ; first = false) {
+            AuditReads.Page page = readPage(new Audit(db), query, follows && !first);
+            show(page.entries());
+            if (!actionsOnly && wasOvertaken(query, page)) {
+                System.err.println("The change log was cut meanwhile: up to version " + page.commitsAfter()
+                        + ", commits may be missing");
+            }
+            query = query.continued(page);
+            if (!page.more() && !follows) {
+                return ExitCodes.OK;
+            }
+            hasReachedCommits = query.after().compareTo(Version.parse(page.commitsAfter())) >= 0;
+            Thread.sleep(page.more() ? 0 : POLL_MILLIS);
+        }
+    }
+
+    private boolean wasOvertaken(AuditReads.Query query, AuditReads.Page page) {
+        return hasReachedCommits && query.after().compareTo(Version.parse(page.commitsAfter())) < 0;
+    }
+
+    private static AuditReads.Page readPage(Audit audit, AuditReads.Query query, boolean waits)
+            throws InterruptedException {
+        for (long pause = POLL_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+            try {
+                return audit.read(query).join();
+            } catch (RuntimeException error) {
+                if (!waits || Problem.of(error).filter(AuditCommand::mayPass).isEmpty()) {
+                    throw error;
+                }
+                Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause));
+            }
+        }
+    }
+
+    private static boolean mayPass(Problem problem) {
+        return problem.code().retryable() || problem.code() == ErrorCode.UNKNOWN_OUTCOME;
+    }
+
+    private void show(List<AuditEntry> entries) throws IOException {
+        for (AuditEntry entry : entries) {
+            if (options.json()) {
+                print(Records.json(entry));
+            } else {
+                text.add(
+                        entry.time(),
+                        entry.version(),
+                        ActivityCommand.orDash(entry.credential()),
+                        ActivityCommand.orDash(entry.address()),
+                        entry.action() + (entry.count() == 1 ? "" : " ×" + entry.count()),
+                        whatOf(entry));
+            }
+        }
+        if (!options.json() && !entries.isEmpty()) {
+            out.println(text.take());
+        }
+        flush();
+    }
+
+    private static String whatOf(AuditEntry entry) {
+        String written = entry.tables().stream()
+                .map(table -> "%s: %d put, %d deleted [%s%s]"
+                        .formatted(
+                                table.table(),
+                                table.puts(),
+                                table.deletes(),
+                                String.join("; ", table.keys()),
+                                table.keys().size() < table.puts() + table.deletes() ? "; ..." : ""))
+                .collect(Collectors.joining(", "));
+        return (entry.target() + written + (entry.refusal().isEmpty() ? "" : " REFUSED: " + entry.refusal())).strip();
+    }
+}

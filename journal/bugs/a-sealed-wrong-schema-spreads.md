@@ -1,0 +1,14 @@
+# A schema that was wrong before it was sealed spread to every node
+
+- **Found by** a review of [the seal](a-reset-spreads-a-wrong-schema.md).
+- **How it showed.** A seat's schema went wrong under 0.6.0, and 0.7.0 sealed it as it was. If that seat led first after a reset, every node served its schema, also after `verify` had rebuilt the seat. The move to level 7 edits old tables, which would have written it to every disk.
+- **Cause.** Nothing compared the schema in use with the stored ones.
+- **Fix.** Each seat does, whenever either changes (`SchemaCheck`). One that finds a difference asks for a full comparison, and holds the feature level. That rebuilds the wrong disk.
+  If the schema in use is the wrong one, a lock manager whose disk has passed replaces it by an ordinary edit (`SchemaRepair`). It needs no new message, so it works at level 6.
+- **A change meanwhile.** At first, a change of that very table before the comparison had ended was made from the wrong definition, and was then the same on every disk. It seemed that only a full comparison before each epoch's first edit could prevent that, since a seat of 0.7.0 checks nothing.
+  But every seat answers a question for rows of its table store, and the schema is such rows. So a lock manager reads them from the seats (`SchemaPoll`), and refuses every change of a schema from below level 7 until a majority stores the one in use and no seat that answered stores another.
+  Clients retry that refusal. The migration to level 7 is such a change, so a migrated schema has passed and needs no poll.
+- **Rejected.** A full comparison before every rise of the level would read all rows to check a few kilobytes, and would leave the wrong schema in use. A vote before a reset's first registration would not help a cluster that has published it already.
+- **Cost.** One comparison of two lists of shared objects for each change of the schema. Below level 7, a node's first term as lock manager begins with one round trip in which the schema cannot change, or up to 1.5 s if a seat in reach does not answer.
+- **Limit.** The wrong schema is served until the comparison ends, as [a wrong row](a-wrong-row-is-served-until-it-is-found.md) is. A lock manager that still runs 0.7.0 asks nobody.
+- **Test.** `WrongSchemaTest`

@@ -1,0 +1,33 @@
+package io.twinlog.node.watches;
+
+import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.ChangeLog;
+import io.twinlog.transactions.state.SiteProgress;
+import io.twinlog.transactions.state.SiteRecord;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where a watcher of the old site goes on at the new one, if it has every change that the new one took over.
+ *
+ * @param mayHaveLost whether it may also have seen changes that the new site lacks
+ */
+record Takeover(Version start, boolean mayHaveLost) {
+    static Optional<Takeover> of(Version after, List<Table> tables, SiteRecord site, ChangeLog log) {
+        SiteProgress taken = site.progress();
+        Version start = log.trustedAfter();
+        long oldGeneration = Generations.of(taken.position().version().epoch()) & ~1;
+        // The promotion set that bound, unless an era or a divergence has since.
+        boolean isUnbroken = site.phase() == SiteRecord.Phase.PRIMARY
+                && !taken.isNone()
+                && log.reaches(new Version(site.epoch(), 0))
+                && start.position() == 0
+                && Generations.of(start.epoch()) == Generations.of(site.epoch());
+        boolean hasAll = isUnbroken
+                && Generations.of(after.epoch()) == oldGeneration
+                && tables.stream().allMatch(table -> taken.writes().isUnchangedAfter(table.id(), after));
+        return hasAll ? Optional.of(new Takeover(start, !taken.isDrained())) : Optional.empty();
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinlog.server.services;
+
+import io.twinlog.client.Twinlog;
+import io.twinlog.node.activity.AuditQueue;
+import io.twinlog.ports.Access;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.server.clients.OwnClients;
+import io.twinlog.server.json.Input;
+import io.twinlog.server.json.Json;
+import io.twinlog.server.json.Records;
+import io.twinlog.server.security.Credentials;
+import io.twinlog.server.security.Delegation;
+import io.twinlog.transactions.locks.Origin;
+import java.time.Duration;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the operations of every {@link Service} on a node, off its own threads. Each gives its answer as JSON. Safe on any thread. */
+public final class Services implements AutoCloseable {
+    public static final List<Operation<?>> OPERATIONS =
+            ServiceLoader.load(Service.class, Service.class.getClassLoader()).stream()
+                    .flatMap(service -> service.get().operations().stream())
+                    .toList();
+
+    /** Long enough for a failover. An operation may also wait this long for its turn. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** No write is sent later than this after the request. */
+    private static final Duration LAST_WRITE = Duration.ofSeconds(10);
+
+    /** How long a caller waits for the answer. */
+    static final Duration PATIENCE = LAST_WRITE.plus(CALL_TIMEOUT.multipliedBy(2));
+
+    private final Credentials credentials;
+    private final AuditQueue audit;
+    private final Turns turns = new Turns(CALL_TIMEOUT);
+    private final @Nullable DelegatedClients delegates;
+
+    /** @param clients null on a node that asks for no credentials */
+    public Services(Credentials credentials, AuditQueue audit, @Nullable OwnClients clients) {
+        this.audit = audit;
+        this.credentials = credentials;
+        this.delegates = clients == null ? null : new DelegatedClients(credentials, clients);
+    }
+
+    /** For a caller whose own client is in this process. One with a mandate asks as a command would, so that its caps apply. */
+    public CompletableFuture<String> perform(Operation<?> operation, Access caller, Twinlog client, Input arguments) {
+        if (hasMandate(caller.principal())) {
+            return client.withTimeout(PATIENCE)
+                    .adminAsync(operation.action(), arguments.node().toString());
+        }
+        long askedNanos = System.nanoTime();
+        Operation.Trail trail = trailOf(new Origin(caller.principal(), "", 0), caller.isAdmin());
+        return turns.run(
+                caller.principal(),
+                () -> answer(operation, new Invocation(timed(client, askedNanos), null, arguments), trail));
+    }
+
+    boolean hasMandate(String caller) {
+        return credentials.hasMandate(caller);
+    }
+
+    CompletableFuture<String> performFor(Origin caller, Operation<?> operation, String arguments) {
+        long askedNanos = System.nanoTime();
+        return turns.run(caller.credential(), () -> {
+            Delegation delegation =
+                    credentials.delegationFor(caller.credential()).orElse(null);
+            if (delegation == null || delegates == null) {
+                throw ErrorCode.UNAVAILABLE.failure("this node knows of no mandate of the credential");
+            }
+            Input given = Json.parse(arguments);
+            return delegates.using(
+                    delegation,
+                    db -> answer(
+                            operation,
+                            new Invocation(timed(db, askedNanos), delegation, given),
+                            trailOf(caller, false)));
+        });
+    }
+
+    private Operation.Trail trailOf(Origin caller, boolean isAdmin) {
+        return (words, refusal) -> audit.add(caller, isAdmin, words, refusal);
+    }
+
+    private static Twinlog timed(Twinlog client, long askedNanos) {
+        return client.withTimeout(CALL_TIMEOUT).onlyWhile(() -> System.nanoTime() - askedNanos < LAST_WRITE.toNanos());
+    }
+
+    private static String answer(Operation<?> operation, Invocation call, Operation.Trail trail) {
+        return Json.text(Records.json(operation.run(call, trail)));
+    }
+
+    @Override
+    public void close() {
+        if (delegates != null) {
+            delegates.close();
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.twinlog.standby;
+
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.execute.CredentialHolders;
+import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.state.Branch;
+import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.SiteProgress;
+import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the commits of an old site that the new one lacks, a page at a time. It leaves out those that changed no shared table. */
+public final class ExtraCommits {
+    private final Site old;
+    private final Version until;
+    private final Schema schema;
+    private final int holdersId;
+    private SiteProgress progress;
+    private boolean isOver;
+
+    private ExtraCommits(Site old, Version until, Schema schema, SiteProgress shared) {
+        this.old = old;
+        this.until = until;
+        this.schema = schema;
+        this.holdersId = schema.find(CredentialHolders.TABLE.name())
+                .map(table -> table.id())
+                .orElse(-1);
+        this.progress = shared;
+    }
+
+    public static CompletableFuture<ExtraCommits> of(Site old, Site successor) {
+        return Sites.withViews(old, successor, (own, theirs) -> of(old, own, theirs));
+    }
+
+    static CompletableFuture<ExtraCommits> of(Site old, SiteView own, SiteView successor) {
+        SiteProgress shared = SiteProgress.at(lastShared(own, successor).inOld);
+        return old.schema().thenApply(schema -> new ExtraCommits(old, own.version(), schema, shared));
+    }
+
+    /** The last tables that two sites had in common, as a place in the change log of each. */
+    record Shared(ChangePosition inOld, ChangePosition inSuccessor) {}
+
+    /** The old site is the one that followed last, if the successor was forced back from a fence. */
+    static Shared lastShared(SiteView old, SiteView successor) {
+        Branch own = branchOf(old, successor);
+        Branch theirs = branchOf(successor, old);
+        if (!old.record().phase().hasOwnTables()) {
+            throw unknown("this site is a standby again");
+        } else if (!successor.record().phase().hasOwnTables()
+                || (old.is(Phase.PRIMARY) && !successor.supersedes(old))
+                || (own.equals(Branch.NONE) && theirs.equals(Branch.NONE))) {
+            throw unknown("the other site has not taken over from this one");
+        }
+        return theirs.epoch() > own.epoch()
+                ? new Shared(theirs.theirs(), theirs.own())
+                : new Shared(own.own(), own.theirs());
+    }
+
+    private static Branch branchOf(SiteView site, SiteView from) {
+        Branch branch = site.record().branch();
+        return branch.otherId() == from.record().siteId() ? branch : Branch.NONE;
+    }
+
+    private static Failure unknown(String why) {
+        return ErrorCode.CONDITION_FAILED.failure(why);
+    }
+
+    /** The old site's present one. */
+    public Schema schema() {
+        return schema;
+    }
+
+    public boolean isOver() {
+        return isOver;
+    }
+
+    /** The list may be empty although more follow. */
+    public CompletableFuture<List<RedoRecord>> next() {
+        Version after = progress.position().version();
+        return old.changes(after, until).thenApply(page -> {
+            if (!progress.isContinuedBy(page)) {
+                throw unknown("this site's change log does not have the commits that follow version " + after);
+            }
+            page.records().forEach(record -> progress = progress.with(record.commit()));
+            isOver = page.through().compareTo(until) >= 0;
+            return page.records().stream()
+                    .filter(record -> changesTables(record.commit()))
+                    .toList();
+        });
+    }
+
+    CompletableFuture<Boolean> exist() {
+        return next().thenCompose(found ->
+                found.isEmpty() && !isOver ? exist() : CompletableFuture.completedFuture(!found.isEmpty()));
+    }
+
+    private boolean changesTables(LoggedCommit commit) {
+        return commit.parts().stream().anyMatch(part -> isShared(part.tableId()))
+                || (commit.schemaChange() instanceof SchemaChange.Edit change
+                        && !(change.edit().tables().isEmpty()
+                                && change.edit().droppedIds().isEmpty()));
+    }
+
+    public boolean isShared(int tableId) {
+        return tableId >= Schema.FIRST_TABLE_ID && tableId != holdersId;
+    }
+}

@@ -1,0 +1,97 @@
+package io.twinlog.standby;
+
+import io.twinlog.client.Result;
+import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.site.CopiedRows;
+import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.state.RedoPage;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** One site, through a client that has only its addresses. Every request needs {@code admin:*}. */
+public record Site(Twinlog db) {
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    public CompletableFuture<SiteView> look() {
+        return ask(new SiteRequest.Look());
+    }
+
+    /** Ends its writes. It completes once that holds. */
+    public CompletableFuture<SiteView> fence() {
+        return order(new SiteRequest.Fence());
+    }
+
+    /** Completes once it is the primary. See {@link SiteRequest.Promote}. */
+    public CompletableFuture<SiteView> promote(boolean isForced, long epochAbove) {
+        return look().thenCompose(view -> order(new SiteRequest.Promote(isForced, epochAbove, view.nowMillis())));
+    }
+
+    /** For a request that was decided by a view, and must not run once that is out of date. */
+    Site asIn(SiteView view) {
+        return new Site(db.inEpoch(view.epoch()));
+    }
+
+    CompletableFuture<SiteView> order(SiteRequest request) {
+        long endNanos = nowNanos() + db.timeout().toNanos();
+        return ask(request).thenCompose(view -> new Site(db.inEpoch(0)).awaitTurn(view, endNanos));
+    }
+
+    private CompletableFuture<SiteView> awaitTurn(SiteView view, long endNanos) {
+        if (!view.isTurning()) {
+            return CompletableFuture.completedFuture(view);
+        } else if (nowNanos() - endNanos >= 0) {
+            throw ErrorCode.UNKNOWN_OUTCOME.failure("the site has stored the order, but has yet to reset");
+        }
+        return pause(BETWEEN_LOOKS.toNanos())
+                .thenCompose(_ -> look())
+                .exceptionally(_ -> view)
+                .thenCompose(next -> awaitTurn(next, endNanos));
+    }
+
+    CompletableFuture<SiteView> ask(SiteRequest request) {
+        return send(request).thenApply(result -> SiteView.decode(result.version(), result.encoded()));
+    }
+
+    public CompletableFuture<Schema> schema() {
+        return send(new SiteRequest.ReadSchema()).thenApply(result -> Schema.read(new ByteSource(result.encoded())));
+    }
+
+    CompletableFuture<CopiedRows> rows(byte[] cursor) {
+        return send(new SiteRequest.ReadRows(cursor)).thenApply(result -> CopiedRows.decode(result.encoded()));
+    }
+
+    CompletableFuture<RedoPage> changes(Version after, Version until) {
+        return db.readChangeLogAsync(after, until, Command.ReadChanges.MOST_CREDIT_BYTES)
+                .thenApply(RedoPage::decode);
+    }
+
+    /** An older node would close the connection, so its version is learned first. */
+    private CompletableFuture<Result> send(SiteRequest request) {
+        CompletableFuture<?> met = db.protocolVersion() >= Wire.RELEASE_0_8_VERSION
+                ? CompletableFuture.completedFuture(true)
+                : db.tables().schemaAsync();
+        return met.thenCompose(_ -> {
+            if (db.protocolVersion() < Wire.RELEASE_0_8_VERSION) {
+                throw ErrorCode.BAD_REQUEST.failure("a standby needs feature level 7 at both sites");
+            }
+            return db.askSiteAsync(request.encode(), request.writes());
+        });
+    }
+
+    long nowNanos() {
+        return db.threads().now();
+    }
+
+    CompletableFuture<Boolean> pause(long nanos) {
+        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        db.threads().after(Math.max(0, nanos), () -> over.complete(true));
+        return over;
+    }
+}

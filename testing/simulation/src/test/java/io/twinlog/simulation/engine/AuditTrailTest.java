@@ -1,0 +1,210 @@
+package io.twinlog.simulation.engine;
+
+import static io.twinlog.client.TableBuilder.diskTable;
+import static io.twinlog.simulation.world.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.node.activity.AuditEntry;
+import io.twinlog.node.activity.AuditQueue;
+import io.twinlog.node.leader.ChangeRetention;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.node.watches.AuditReads;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.locks.Origin;
+import io.twinlog.transactions.state.AuditNote;
+import io.twinlog.transactions.state.AuditWords;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AuditTrailTest extends EngineScenario {
+    private static final AuditWords ORDER = new AuditWords("change seats", "n4");
+
+    private EngineSettings settings = EngineSettings.DEFAULT;
+
+    @Override
+    EngineSettings settings() {
+        return settings;
+    }
+
+    private List<AuditEntry> read(SimulatedNode node, long sinceMillis, boolean actionsOnly, int limit) {
+        List<AuditEntry> all = new ArrayList<>();
+        AuditReads.Query query = new AuditReads.Query(Version.ZERO, sinceMillis, actionsOnly, "", "", limit);
+        for (boolean more = true; more; ) {
+            AuditReads reads = node.node().auditReads(query);
+            CompletableFuture<AuditReads.Page> read = new CompletableFuture<>();
+            node.life().task().deliver(() -> {
+                var _ = reads.read(node.node().disk().changeLog().head().version())
+                        .thenAccept(read::complete);
+            });
+            AuditReads.Page page = await(read);
+            all.addAll(page.entries());
+            query = query.continued(page);
+            more = page.more();
+        }
+        return all;
+    }
+
+    /** Every seat must have the same. */
+    private List<AuditEntry> trail() {
+        cluster.runFor(3 * SECOND);
+        List<AuditEntry> all = read(manager(), 0, false, 1000);
+        cluster.nodes().forEach(node -> assertThat(read(node, 0, false, 3)).isEqualTo(all));
+        assertThat(read(follower(), 0, true, 2))
+                .isEqualTo(all.stream().filter(entry -> !entry.writesRows()).toList());
+        return all;
+    }
+
+    private static String describe(AuditEntry entry) {
+        return entry.action() + " "
+                + (entry.writesRows() ? entry.tables().getFirst().keys() : entry.target());
+    }
+
+    private static AuditQueue queueOf(SimulatedNode node) {
+        return node.node().activity().audit;
+    }
+
+    @Test
+    void itKeepsItsOrderThroughAFailoverAndAReset() {
+        await(increment(db, "a", DISK, MEMORY));
+        await(increment(db, "only in memory", MEMORY));
+        failOver();
+        assertFails(db.tables().dropAsync("missing"), ErrorCode.NO_SUCH_TABLE);
+        cluster.runFor(SECOND);
+        await(db.tables().dropAsync(MEMORY));
+        reset();
+        await(increment(db, "b", DISK));
+
+        assertThat(trail())
+                .map(AuditTrailTest::describe)
+                .containsExactly(
+                        "create table in_memory",
+                        "create table on_disk",
+                        "commit [\"a\"]",
+                        "drop table missing",
+                        "drop table in_memory",
+                        "commit [\"b\"]");
+    }
+
+    @Test
+    void actionsOutlastTheChangeLogAndTheirTable() {
+        settings = settings.with(new ChangeRetention(Duration.ofSeconds(1), 1 << 30));
+        restartWith(3, FeatureLevel.HIGHEST);
+        await(increment(db, "a", DISK));
+        await(db.tables().dropAsync(DISK));
+        cluster.runFor(5 * SECOND);
+
+        assertThat(trail())
+                .map(AuditTrailTest::describe)
+                .containsExactly("create table in_memory", "create table on_disk", "drop table on_disk");
+    }
+
+    @Test
+    void aFollowersNoteWaitsOutHungDisksAndAFailover() {
+        SimulatedNode witness = follower();
+        hangFlushes(FOR_EVER);
+        queueOf(witness).addAction("ada", "10.0.0.7:1", ORDER, "");
+        cluster.runFor(SECOND);
+        hangFlushes(0);
+        cluster.runFor(5 * SECOND);
+        cluster.awaitReady(cluster.nodes());
+        witness = follower();
+        SimulatedNode old = manager();
+        old.kill();
+        queueOf(witness).addAction("bob", "10.0.0.8:1", ORDER, "");
+        cluster.awaitLeader();
+        old.start();
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(trail())
+                .filteredOn(entry -> entry.action().equals(ORDER.action()))
+                .map(AuditEntry::credential)
+                .containsExactly("ada", "bob");
+    }
+
+    @Test
+    void aFloodOfRefusalsIsCountedAndHidesNothingElse() {
+        AuditQueue queue = queueOf(follower());
+        for (int i = 0; i < 100_000; i++) {
+            queue.addRefusal("", "10.0.0.9:" + i, new AuditWords("connect", ""), "unknown token");
+        }
+        queue.addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
+        queue.addAction("ada", "10.0.0.7:1", ORDER, "");
+        cluster.runFor(62 * SECOND);
+
+        List<AuditEntry> trail = trail();
+        assertThat(trail).map(AuditEntry::credential).contains("ada", "eve");
+        assertThat(trail).hasSize(2 + 2 + AuditQueue.RATION_OF_REFUSALS + 1);
+        assertThat(trail.stream().mapToLong(AuditEntry::count).sum()).isEqualTo(2 + 2 + 100_000);
+    }
+
+    @Test
+    void noNumberOfChangesKeepsACredentialsNextOneOut() {
+        AuditQueue queue = queueOf(follower());
+        Origin tenant = new Origin("acme", "10.0.0.7:1", 1);
+        int changes = 12_000;
+        for (int i = 1; i <= changes; i++) {
+            queue.add(tenant, false, new AuditWords("add user", "acme-" + i), "");
+            cluster.runFor(i % 500 == 0 ? SECOND : 0);
+        }
+
+        assertThat(trail().stream()
+                        .filter(entry -> entry.action().equals("add user"))
+                        .count())
+                .isEqualTo(changes);
+    }
+
+    @Test
+    void longNotesWaitInBoundedRoomAndGoInSmallCommits() {
+        AuditQueue queue = queueOf(follower());
+        AuditWords longest = new AuditWords("add permission", "t".repeat(AuditNote.MOST_TARGET_CHARS));
+        for (int i = 0; i < 1000; i++) {
+            queue.addAction("ada", "10.0.0.7:1", longest, "");
+        }
+        cluster.runFor(62 * SECOND);
+
+        List<AuditEntry> ofAda = trail().stream()
+                .filter(entry -> entry.credential().equals("ada"))
+                .toList();
+        assertThat(ofAda.stream().mapToLong(AuditEntry::count).sum()).isEqualTo(1000);
+        assertThat(ofAda.size()).isBetween(50, 60);
+        assertThat(ofAda.stream().map(AuditEntry::version).distinct().count()).isGreaterThan(7);
+    }
+
+    @Test
+    void aTimeFindsTheSameEntriesAsAFilterWould() {
+        settings = settings.with(new ChangeRetention(Duration.ofSeconds(320), 1 << 30));
+        restartWith(3, FeatureLevel.HIGHEST);
+        Random random = new Random(Long.getLong("seed", 1));
+        for (int i = 0; i < 40; i++) {
+            await(increment(db, numbered(i), DISK));
+            if (i % 9 == 0) {
+                create(counters(diskTable("t" + i)));
+            } else if (i % 17 == 0) {
+                reset();
+            }
+            cluster.runFor(random.nextInt(4) * SECOND);
+        }
+
+        List<AuditEntry> all = trail();
+        assertThat(manager().node().disk().changeLog().segments()).hasSizeGreaterThan(1);
+        for (AuditEntry entry : all) {
+            long since = millisOf(entry) + random.nextInt(2);
+            assertThat(read(follower(), since, false, 7))
+                    .isEqualTo(all.stream()
+                            .filter(other -> millisOf(other) >= since)
+                            .toList());
+        }
+    }
+
+    private static long millisOf(AuditEntry entry) {
+        return Instant.parse(entry.time()).toEpochMilli();
+    }
+}

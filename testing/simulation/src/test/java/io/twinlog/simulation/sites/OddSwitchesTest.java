@@ -1,0 +1,199 @@
+package io.twinlog.simulation.sites;
+
+import static io.twinlog.simulation.sites.Pair.DISK;
+import static io.twinlog.simulation.sites.Pair.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.OldCopies;
+import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.standby.ExtraCommits;
+import io.twinlog.standby.Sites;
+import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Switches that are taken back, repeated or given to the wrong site. */
+class OddSwitchesTest {
+    private final Pair pair = new Pair(1);
+    private final SimulatedCluster east = pair.east;
+    private final SimulatedCluster west = pair.west;
+
+    @AfterEach
+    void close() {
+        pair.close();
+    }
+
+    private void assertRefused(CompletableFuture<?> call, String words) {
+        assertThatThrownBy(() -> pair.await(call)).hasMessageContaining(words);
+    }
+
+    private Version write(SimulatedCluster site, String id) {
+        return pair.await(put(pair.at(site), DISK, id, 1)).version();
+    }
+
+    private SiteView force(SimulatedCluster site) {
+        return pair.await(pair.site(site).promote(true, 0));
+    }
+
+    private void fenceAndDrain() {
+        SimulatedClient link = pair.follow();
+        pair.await(pair.site(east).fence());
+        west.await("it has all", () -> pair.recordOf(west).progress().isDrained());
+        link.task().kill();
+    }
+
+    /** The east goes on as a primary, and has a commit that the west lacks. */
+    private Version forceWestUnheard() {
+        pair.follow().task().kill();
+        force(west);
+        return write(east, "extra");
+    }
+
+    private List<Version> export(SimulatedCluster old) {
+        ExtraCommits extra = pair.await(ExtraCommits.of(pair.site(old), pair.site(pair.otherThan(old))));
+        List<Version> versions = new ArrayList<>();
+        while (!extra.isOver()) {
+            pair.await(extra.next())
+                    .forEach(record -> versions.add(record.commit().version()));
+        }
+        return versions;
+    }
+
+    @Test
+    void aFenceThatWasTakenBackDoesNotCountForTheNextSwitch() {
+        fenceAndDrain();
+        force(east);
+        Version late = write(east, "late");
+
+        assertRefused(Sites.switchTo(pair.site(west), pair.site(east)), "not known to be fenced");
+
+        pair.startLink();
+        assertThat(pair.await(pair.site(west).promote(false, 0)).version()).isGreaterThan(late);
+        assertThat(pair.staleCount(pair.at(west), DISK, "late")).isEqualTo(1);
+    }
+
+    @Test
+    void norDoesItForAPromotion() {
+        fenceAndDrain();
+        force(east);
+
+        assertRefused(pair.site(west).promote(false, 0), "not known to be fenced");
+    }
+
+    @Test
+    void aStandbyWhoseClocksWentBackShowsALagAndCanBeForced() {
+        pair.follow().task().kill();
+        east.nodes().forEach(SimulatedNode::kill);
+        west.nodes()
+                .forEach(node -> node.host().jumpWallClock(-Duration.ofHours(1).toMillis()));
+
+        SiteView view = pair.await(pair.site(west).look());
+        assertThat(view.record().progress().lagMillis(view.nowMillis())).isGreaterThan(10_000);
+        assertThat(force(west).is(Phase.PRIMARY)).isTrue();
+    }
+
+    @Test
+    void aSiteWhosePrimaryWasForcedBackExportsItsOwnCommits() {
+        forceWestUnheard();
+        Version own = write(west, "own");
+        pair.await(pair.site(east).fence());
+        force(east);
+
+        pair.startLink();
+
+        west.await("it says why it waits", () -> !pair.recordOf(west).problem().isEmpty());
+        assertThat(pair.recordOf(west).problem()).contains("export");
+        assertThat(export(west)).containsExactly(own);
+    }
+
+    @Test
+    void andFollowsAgainIfItHasNone() {
+        forceWestUnheard();
+        pair.await(pair.site(east).fence());
+        force(east);
+        write(east, "later");
+
+        pair.startLink();
+
+        pair.awaitPhase(west, Phase.FOLLOWING);
+        pair.awaitSameTables();
+        assertThat(pair.staleCount(pair.at(west), DISK, "extra")).isEqualTo(1);
+    }
+
+    @Test
+    void anOldSiteFollowsASuccessorThatWasFencedAndForcedBackMeanwhile() {
+        pair.follow().task().kill();
+        force(west);
+        write(west, "before");
+        pair.await(pair.site(west).fence());
+        force(west);
+        write(west, "after");
+
+        pair.startLink();
+
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        pair.awaitSameTables();
+    }
+
+    @Test
+    void anOldPrimaryIsFencedAlthoughItsSuccessorHasAnotherStandby() {
+        Version extra = forceWestUnheard();
+        try (SimulatedCluster third = west.startSite("t")) {
+            pair.await(Sites.start(pair.site(third), pair.site(west), false));
+
+            pair.startLink();
+
+            pair.awaitPhase(east, Phase.FENCED);
+            assertThat(export(east)).containsExactly(extra);
+        }
+    }
+
+    @Test
+    void anOldPrimaryIsFencedAlthoughItsSuccessorIsFencedToo() {
+        forceWestUnheard();
+        pair.await(pair.site(west).fence());
+        assertRefused(Sites.start(pair.site(west), pair.site(east), true), "has taken over");
+
+        pair.startLink();
+
+        pair.awaitPhase(east, Phase.FENCED);
+    }
+
+    @Test
+    void aPrimaryWhoseDisksAreFromBeforeASwitchIsFenced() {
+        SimulatedClient link = pair.follow();
+        List<Runnable> copies = east.nodes().stream().map(OldCopies::take).toList();
+        for (SimulatedCluster next : List.of(west, east)) {
+            pair.switchTo(next);
+            pair.awaitPhase(pair.otherThan(next), Phase.FOLLOWING);
+        }
+        Version last = write(east, "a");
+        pair.awaitSameTables();
+
+        east.nodes().forEach(SimulatedNode::kill);
+        copies.forEach(Runnable::run);
+        east.nodes().forEach(OldCopies::startRestored);
+        link.task().kill();
+        pair.startLink();
+
+        pair.awaitPhase(east, Phase.FENCED);
+        assertThat(force(west).version()).isGreaterThan(last);
+        assertThat(pair.staleCount(pair.at(west), DISK, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void aSwitchToAPrimaryThatWasReplacedIsRefused() {
+        forceWestUnheard();
+
+        assertRefused(Sites.switchTo(pair.site(east), pair.site(west)), "has taken over");
+    }
+}

@@ -1,0 +1,163 @@
+package io.twinlog.transactions.execute;
+
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
+import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.state.AuditNote;
+import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.SiteProgress;
+import io.twinlog.transactions.state.SiteRecord;
+import io.twinlog.transactions.state.SiteRecord.Phase;
+import io.twinlog.transactions.state.TableRef;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** Runs a {@link SiteRequest}. Each that writes locks the site's record, and commits the next one with whatever else it changes. */
+public final class SiteOperations implements Operation {
+    /** A primary that the standby had caught up with so lately is not stopped, whatever the operator says. */
+    private static final long ALIVE_MILLIS = 1000;
+
+    private final SiteRequest request;
+    private final boolean hasCredentials;
+    private final LongSupplier wallMillis;
+    private final Function<AuditWords, AuditNote> noter;
+
+    public SiteOperations(
+            SiteRequest request,
+            boolean hasCredentials,
+            LongSupplier wallMillis,
+            Function<AuditWords, AuditNote> noter) {
+        this.request = request;
+        this.hasCredentials = hasCredentials;
+        this.wallMillis = wallMillis;
+        this.noter = noter;
+    }
+
+    /** For a standby's stale read, which must not see half a copy. */
+    public static Operation onceWhole(Operation read) {
+        return (workspace, result) -> {
+            if (!recordIn(workspace, false).phase().isWhole()) {
+                throw ErrorCode.UNAVAILABLE.failure("this standby is still copying the primary's tables");
+            }
+            read.run(workspace, result);
+        };
+    }
+
+    private static SiteRecord recordIn(Workspace workspace, boolean forWrite) {
+        byte[] row = workspace.get(TableRef.SITE, SiteRecord.key(), forWrite);
+        return SiteRecord.inEffect(
+                row == null ? null : SiteRecord.decode(row), workspace.state.clusterId(), workspace.state.epoch());
+    }
+
+    @Override
+    public void run(Workspace workspace, ByteSink result) {
+        if (!workspace.state.hasReached(FeatureLevel.RELEASE_0_8)) {
+            throw ErrorCode.BAD_REQUEST.failure("a standby needs feature level 7 at both sites");
+        } else if (request instanceof SiteRequest.ReadSchema) {
+            workspace.schema().write(result);
+        } else if (request instanceof SiteRequest.ReadRows read) {
+            SiteTables.readRows(workspace, read.cursor()).write(result);
+        } else {
+            SiteRecord record = request.writes() ? write(workspace.withLocks()) : recordIn(workspace, false);
+            SiteView.write(
+                    record, wallMillis.getAsLong(), workspace.schema().tables().size(), hasCredentials, result);
+        }
+    }
+
+    private SiteRecord write(LockingWorkspace workspace) {
+        SiteRecord record = recordIn(workspace, true);
+        long epoch = workspace.state.epoch();
+        if (record.epoch() > epoch) {
+            throw ErrorCode.UNAVAILABLE.failure("this site is changing its role");
+        }
+        SiteRecord next = switch (request) {
+            case SiteRequest.Pair pair -> pair(record, pair);
+            case SiteRequest.Enlist enlist -> enlist(workspace, record, enlist);
+            case SiteRequest.Follow follow -> follow(workspace, record, follow);
+            case SiteRequest.Fence _ ->
+                record.phase() == Phase.PRIMARY
+                        ? record.turning(Phase.FENCED, start(Generations.of(epoch) + 1), SiteProgress.NONE)
+                        : record;
+            case SiteRequest.Promote promote ->
+                record.phase() == Phase.PRIMARY ? record : promote(record, promote, epoch);
+            default -> throw new IllegalStateException(request + " writes nothing");
+        };
+        if (next.serial() != record.serial()) {
+            workspace.overwrite(TableRef.SITE, SiteRecord.key(), next.encode());
+            workspace.note(
+                    request instanceof SiteRequest.Follow follow
+                            ? follow.notes()
+                            : List.of(noter.apply(request.words())));
+        }
+        return next;
+    }
+
+    private static long start(long generation) {
+        if (generation > Generations.LAST) {
+            throw ErrorCode.TOO_LARGE.failure("the sites have switched as often as their epochs allow");
+        }
+        return Generations.start(generation);
+    }
+
+    private static SiteRecord pair(SiteRecord record, SiteRequest.Pair pair) {
+        if (record.phase() != Phase.PRIMARY) {
+            throw ErrorCode.BAD_REQUEST.failure("only a primary can have a standby");
+        }
+        return record.pairedWith(pair.standbyId(), pair.standbyEpoch(), record.sharedId());
+    }
+
+    /** The primary's tables come with their own IDs, which this site may have used. So it resets even if it is a standby already. */
+    private static SiteRecord enlist(LockingWorkspace workspace, SiteRecord record, SiteRequest.Enlist enlist) {
+        SiteTables.dropAll(workspace);
+        long epoch = workspace.state.epoch();
+        long generation = Generations.of(Math.max(epoch, enlist.primaryEpoch())) | 1;
+        return record.pairedWith(enlist.primaryId(), 0, enlist.sharedId())
+                .turning(Phase.EMPTY, Math.max(epoch + 1, start(generation)), SiteProgress.NONE);
+    }
+
+    private static SiteRecord follow(LockingWorkspace workspace, SiteRecord record, SiteRequest.Follow follow) {
+        SiteRecord next = follow.next();
+        if (record.phase() == Phase.PRIMARY
+                || next.siteId() != record.siteId()
+                || next.serial() != record.serial() + 1) {
+            throw ErrorCode.CONDITION_FAILED.failure("the site's record has changed since the link read it");
+        } else if (next.phase() == Phase.PRIMARY
+                || !Generations.isStandby(Math.max(next.epoch(), workspace.state.epoch()))
+                || Generations.of(next.epoch()) > Generations.LAST) {
+            throw ErrorCode.BAD_REQUEST.failure("a link cannot promote a site");
+        }
+        SiteTables.repeat(workspace, follow.rows(), follow.change());
+        return next;
+    }
+
+    private SiteRecord promote(SiteRecord record, SiteRequest.Promote promote, long epoch) {
+        if (!record.phase().isWhole()) {
+            throw ErrorCode.BAD_REQUEST.failure("this standby has no whole copy of the tables yet");
+        }
+        long above = Generations.of(Generations.raise(epoch, promote.epochAbove()));
+        if (record.phase() == Phase.FENCED) {
+            if (!promote.isForced()) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "this site is fenced and follows no other, which may be the primary now. Only force can promote it");
+            }
+            // The other site may have been promoted since, to the generation after its own.
+            long skipped = Math.max(above, Generations.of(record.otherEpoch()) | 1) + 2;
+            return record.turning(Phase.PRIMARY, start(skipped + 1), SiteProgress.NONE);
+        }
+        SiteProgress progress = record.progress();
+        long nowMillis = wallMillis.getAsLong();
+        boolean isDrained = progress.wasDrainedBetween(promote.givenMillis(), nowMillis);
+        if (!isDrained && !promote.isForced()) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    "the primary is not known to be fenced, or the link has yet to bring its last commits");
+        } else if (!isDrained && progress.lagMillis(nowMillis) < ALIVE_MILLIS) {
+            throw ErrorCode.UNAVAILABLE.failure("the primary still answers the link. Fence it, or switch as planned");
+        }
+        return record.turning(
+                Phase.PRIMARY, start(above + 1), progress.currentAt(progress.currentAtMillis(), 0, isDrained));
+    }
+}

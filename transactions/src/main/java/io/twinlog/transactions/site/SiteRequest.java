@@ -1,0 +1,123 @@
+package io.twinlog.transactions.site;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.MalformedException;
+import io.twinlog.transactions.state.AuditNote;
+import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.SiteRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a {@link Command.Site}. The result is a {@link SiteView}, unless a request says otherwise. */
+public sealed interface SiteRequest {
+    int LOOK = 0;
+    int READ_SCHEMA = 1;
+    int READ_ROWS = 2;
+    int PAIR = 3;
+    int ENLIST = 4;
+    int FOLLOW = 5;
+    int FENCE = 6;
+    int PROMOTE = 7;
+
+    record Look() implements SiteRequest {}
+
+    /** The result is the whole schema, with what clients are not shown. */
+    record ReadSchema() implements SiteRequest {}
+
+    /** The result is {@link CopiedRows}, from this key of the store on. */
+    record ReadRows(byte[] cursor) implements SiteRequest {}
+
+    /** Tells a primary which site is its standby. */
+    record Pair(long standbyId, long standbyEpoch) implements SiteRequest {}
+
+    /** Drops every table, and makes the site a standby. */
+    record Enlist(long primaryId, long primaryEpoch, long sharedId) implements SiteRequest {}
+
+    /**
+     * Repeats some of the primary's work on a standby, unless its record has changed since the one that this follows.
+     *
+     * @param rows later ones replace earlier ones
+     * @param change it follows the rows
+     */
+    record Follow(SiteRecord next, List<TableRows> rows, SchemaChange.@Nullable Edit change, List<AuditNote> notes)
+            implements SiteRequest {
+        public Follow(SiteRecord next) {
+            this(next, List.of(), null, List.of());
+        }
+    }
+
+    record Fence() implements SiteRequest {}
+
+    /**
+     * @param isForced the operator's word that the other site is stopped or fenced
+     * @param epochAbove one that the other site has had, or zero
+     * @param givenMillis by this site's wall clock. A fenced site can be forced back, so earlier news of its fence counts for nothing
+     */
+    record Promote(boolean isForced, long epochAbove, long givenMillis) implements SiteRequest {}
+
+    default boolean writes() {
+        return !(this instanceof Look || this instanceof ReadSchema || this instanceof ReadRows);
+    }
+
+    default AuditWords words() {
+        return switch (this) {
+            case Look _, ReadSchema _, ReadRows _ -> new AuditWords("read site", "");
+            case Pair pair -> new AuditWords("add standby", "%016x".formatted(pair.standbyId));
+            case Enlist enlist -> new AuditWords("start standby", "of %016x".formatted(enlist.primaryId));
+            case Follow _ -> new AuditWords("follow primary", "");
+            case Fence _ -> new AuditWords("fence site", "");
+            case Promote promote -> new AuditWords("promote site", promote.isForced ? "forced" : "");
+        };
+    }
+
+    default byte[] encode() {
+        ByteSink out = new ByteSink();
+        switch (this) {
+            case Look _ -> out.writeByte(LOOK);
+            case ReadSchema _ -> out.writeByte(READ_SCHEMA);
+            case ReadRows read -> out.writeByte(READ_ROWS).writeBytes(read.cursor);
+            case Pair pair -> out.writeByte(PAIR).writeLong(pair.standbyId).writeVarLong(pair.standbyEpoch);
+            case Enlist enlist ->
+                out.writeByte(ENLIST)
+                        .writeLong(enlist.primaryId)
+                        .writeVarLong(enlist.primaryEpoch)
+                        .writeLong(enlist.sharedId);
+            case Follow follow -> {
+                out.writeByte(FOLLOW).writeBytes(follow.next.encode()).writeList(follow.rows, TableRows::write);
+                SchemaChange.write(follow.change, out);
+                out.writeList(follow.notes, AuditNote::write);
+            }
+            case Fence _ -> out.writeByte(FENCE);
+            case Promote promote ->
+                out.writeByte(PROMOTE)
+                        .writeBoolean(promote.isForced)
+                        .writeVarLong(promote.epochAbove)
+                        .writeLong(promote.givenMillis);
+        }
+        return out.toByteArray();
+    }
+
+    static SiteRequest decode(byte[] encoded) {
+        ByteSource in = new ByteSource(encoded);
+        int kind = in.readByte();
+        return switch (kind) {
+            case LOOK -> new Look();
+            case READ_SCHEMA -> new ReadSchema();
+            case READ_ROWS -> new ReadRows(in.readBytes());
+            case PAIR -> new Pair(in.readLong(), in.readVarLong());
+            case ENLIST -> new Enlist(in.readLong(), in.readVarLong(), in.readLong());
+            case FOLLOW ->
+                new Follow(
+                        SiteRecord.decode(in.readBytes()),
+                        in.readList(TableRows::read),
+                        SchemaChange.read(in) instanceof SchemaChange.Edit edit ? edit : null,
+                        in.readList(AuditNote::read));
+            case FENCE -> new Fence();
+            case PROMOTE -> new Promote(in.readBoolean(), in.readVarLong(), in.readLong());
+            default -> throw new MalformedException("no request to a site has the kind " + kind);
+        };
+    }
+}

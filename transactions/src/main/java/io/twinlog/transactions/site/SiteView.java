@@ -1,0 +1,58 @@
+package io.twinlog.transactions.site;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.Version;
+import io.twinlog.transactions.state.SiteRecord;
+
+/**
+ * A site as its lock manager saw it, after a request.
+ *
+ * @param version it covers all that the site had acknowledged before the request
+ * @param nowMillis by the lock manager's wall clock
+ * @param tables how many it has
+ * @param hasCredentials whether its callers need one
+ */
+public record SiteView(Version version, SiteRecord record, long nowMillis, int tables, boolean hasCredentials) {
+    public long epoch() {
+        return version.epoch();
+    }
+
+    public long generation() {
+        return Generations.of(epoch());
+    }
+
+    /** Whether the reset that begins its phase is still to come. */
+    public boolean isTurning() {
+        return record.epoch() > epoch();
+    }
+
+    public boolean is(SiteRecord.Phase phase) {
+        return record.phase() == phase;
+    }
+
+    public boolean isPairedWith(SiteView other) {
+        return record.otherId() == other.record.siteId() && other.record.otherId() == record.siteId();
+    }
+
+    /** Whether this site has been, or has followed, a later primary of the same tables than the other's present generation. */
+    public boolean supersedes(SiteView other) {
+        long followed = Generations.of(record.progress().position().version().epoch());
+        long latest = (record.phase().hasOwnTables() ? generation() : followed) & ~1;
+        return record.sharedId() == other.record.sharedId() && latest > other.generation();
+    }
+
+    public static void write(SiteRecord record, long nowMillis, int tables, boolean hasCredentials, ByteSink out) {
+        out.writeBytes(record.encode())
+                .writeLong(nowMillis)
+                .writeVarLong(tables)
+                .writeBoolean(hasCredentials);
+    }
+
+    public static SiteView decode(Version version, byte[] encoded) {
+        ByteSource in = new ByteSource(encoded);
+        return new SiteView(
+                version, SiteRecord.decode(in.readBytes()), in.readLong(), in.readVarInt(), in.readBoolean());
+    }
+}

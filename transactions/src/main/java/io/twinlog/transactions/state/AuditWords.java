@@ -1,0 +1,73 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the audit trail calls a request. It quotes names and rights, but no value and no hash. */
+public record AuditWords(String action, String target) {
+    public static final AuditWords TRANSACTION = new AuditWords("transaction", "");
+
+    private static final int RIGHTS = 2;
+
+    public static AuditWords of(Command command) {
+        return switch (command) {
+            case Command.CreateTable create ->
+                new AuditWords("create table", create.definition().name());
+            case Command.ChangeTable change ->
+                new AuditWords("change table", change.table() + ": " + describe(change.change()));
+            case Command.FinishDraft finish -> new AuditWords("finish draft", finish.table());
+            case Command.DropTable drop -> new AuditWords("drop table", drop.table());
+            case Command.CreateIndex create ->
+                new AuditWords(
+                        "create index",
+                        create.table() + ": " + create.definition().name());
+            case Command.DropIndex drop -> new AuditWords("drop index", drop.table() + ": " + drop.index());
+            case Command.Watch watch -> new AuditWords("watch", watch.table());
+            case Command.ReadChanges read -> new AuditWords("read changes", String.join(", ", read.tables()));
+            case Command.Admin admin -> new AuditWords(admin.action().replace('-', ' '), "");
+            case Command.ReadSchema _, Command.ReadPastTables _ -> new AuditWords("read schema", "");
+            case Command.Site site -> new AuditWords(site.writes() ? "change site" : "read site", "");
+            case Command.GrantLease _ -> new AuditWords("grant lease", "");
+            case Command.RenewLease renew ->
+                new AuditWords("renew lease", renew.lease().toString());
+            case Command.EndLease end -> new AuditWords("end lease", end.lease().toString());
+            case Command.WithProgram _ -> TRANSACTION;
+        };
+    }
+
+    private static String describe(TableChange change) {
+        return Stream.of(
+                        change.drops().stream().map(column -> "drop " + column),
+                        change.additions().stream()
+                                .map(addition -> "add " + addition.column().name()),
+                        change.renames().entrySet().stream()
+                                .map(names -> "rename " + names.getKey() + " to " + names.getValue())
+                                .sorted())
+                .flatMap(edits -> edits)
+                .collect(Collectors.joining(", "));
+    }
+
+    /** For a write to the table of credentials. What follows the mark in a name is the hash of an old token. */
+    public static AuditWords ofCredential(byte[] key, byte @Nullable [] value) {
+        String name = Keys.decode(key).getFirst() instanceof Value.Text(String text) ? text : "";
+        int mark = name.indexOf(CredentialHold.MARK);
+        if (mark == 0) {
+            return new AuditWords(value == null ? "confirm credentials" : "hold credentials", "");
+        } else if (mark > 0) {
+            return new AuditWords(value == null ? "retire old token" : "keep old token", name.substring(0, mark));
+        } else if (value == null) {
+            return new AuditWords("remove credential", name);
+        }
+        List<Value> columns = new StoredRow(key, value).columns();
+        boolean hasRights = columns.size() > RIGHTS && columns.get(RIGHTS) instanceof Value.Text;
+        return new AuditWords(
+                "set credential", hasRights ? name + ": " + ((Value.Text) columns.get(RIGHTS)).value() : name);
+    }
+}

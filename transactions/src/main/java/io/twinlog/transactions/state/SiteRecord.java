@@ -1,0 +1,103 @@
+package io.twinlog.transactions.state;
+
+import io.twinlog.protocol.ByteSink;
+import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Generations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a cluster knows of its place in a pair of sites: the one row of {@link TableRef#SITE}. See journal/standby.md.
+ *
+ * @param siteId the cluster that wrote it. A backup carries the row into another, which must pass over it
+ * @param serial rises with each write, so that a link can write on condition that no other has
+ * @param epoch the phase holds from this epoch on, and the cluster resets to reach it
+ * @param sharedId what both sites tell clients as their cluster's ID
+ * @param otherId the other site, or zero
+ * @param otherEpoch one that the other site had as a standby, or zero
+ * @param progress how much it has of the other site's commits. A primary keeps what it had when it took over
+ * @param problem why it cannot follow, or empty
+ */
+public record SiteRecord(
+        long siteId,
+        long serial,
+        Phase phase,
+        long epoch,
+        long sharedId,
+        long otherId,
+        long otherEpoch,
+        SiteProgress progress,
+        Branch branch,
+        String problem) {
+    /** The ordinals are stored. */
+    public enum Phase {
+        PRIMARY,
+        /** A former primary, with its own tables. */
+        FENCED,
+        /** A standby that has yet to get the schema. */
+        EMPTY,
+        /** Its rows are of no one moment yet. */
+        COPYING,
+        FOLLOWING;
+
+        public boolean isWhole() {
+            return this != EMPTY && this != COPYING;
+        }
+
+        public boolean hasOwnTables() {
+            return this == PRIMARY || this == FENCED;
+        }
+    }
+
+    public static byte[] key() {
+        return new byte[] {0};
+    }
+
+    /** The record that counts for a cluster in an epoch, given the stored one. */
+    public static SiteRecord inEffect(@Nullable SiteRecord stored, long siteId, long epoch) {
+        SiteRecord own = stored != null && stored.siteId == siteId
+                ? stored
+                : new SiteRecord(siteId, 0, Phase.PRIMARY, 0, siteId, 0, 0, SiteProgress.NONE, Branch.NONE, "");
+        // Disks that went back may have lost the record of their fence.
+        return own.phase == Phase.PRIMARY && Generations.isStandby(epoch) && own.epoch <= epoch
+                ? own.turning(Phase.FENCED, own.epoch, SiteProgress.NONE)
+                : own;
+    }
+
+    /** The next record, which has this phase from that epoch on. */
+    public SiteRecord turning(Phase next, long fromEpoch, SiteProgress kept) {
+        boolean takesOver = phase == Phase.FOLLOWING && next == Phase.PRIMARY;
+        Branch latest = takesOver ? new Branch(otherId, progress.position(), fromEpoch) : branch;
+        return new SiteRecord(siteId, serial + 1, next, fromEpoch, sharedId, otherId, otherEpoch, kept, latest, "");
+    }
+
+    public SiteRecord withProblem(String why) {
+        return new SiteRecord(siteId, serial + 1, phase, epoch, sharedId, otherId, otherEpoch, progress, branch, why);
+    }
+
+    /** It keeps no progress in the commits of a third site. */
+    public SiteRecord pairedWith(long other, long itsEpoch, long shared) {
+        SiteProgress kept = other == otherId ? progress : SiteProgress.NONE;
+        return new SiteRecord(siteId, serial + 1, phase, epoch, shared, other, itsEpoch, kept, branch, "");
+    }
+
+    public byte[] encode() {
+        ByteSink out = new ByteSink().writeLong(siteId).writeVarLong(serial).writeByte(phase.ordinal());
+        out.writeVarLong(epoch).writeLong(sharedId).writeLong(otherId).writeVarLong(otherEpoch);
+        return branch.write(progress.write(out)).writeString(problem).toByteArray();
+    }
+
+    public static SiteRecord decode(byte[] encoded) {
+        ByteSource in = new ByteSource(encoded);
+        return new SiteRecord(
+                in.readLong(),
+                in.readVarLong(),
+                in.readEnum(Phase.values()),
+                in.readVarLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readVarLong(),
+                SiteProgress.read(in),
+                Branch.read(in),
+                in.readString());
+    }
+}
