@@ -1,7 +1,9 @@
 # The journal
 
 Each file records one design decision: the problem, the options that were tried, their numbers, and the wrong guesses. A file tells of the code as it was when
-it was written, and a later one may have overturned it. [The manual](../README.md#the-manual) describes the product of today.
+it was written. One that was overturned says so at its top, and names what replaced it. [The manual](../README.md#the-manual) describes the product of today.
+
+The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a5467295. So hashes from that stretch name builds that are no longer in the history, and designs that lost are among them.
 
 ## The two logs and their members
 
@@ -10,34 +12,34 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Evidence of a death](deaths.md)
 - [When to reset the memory tables](resets.md)
 - [Clocks and epochs](clocks-and-epochs.md)
-- [Exposing an old disk](old-disks.md)
+- [Exposing an old disk](old-disks.md) (overturned in part)
 - [Two policies for a restarted disk](restarted-disks.md)
 - [Telling a bad block from a disk that is only away](bad-blocks.md)
 - [Checkpoints of the disk tables](checkpoints.md)
-- [One change log for watches and backups](change-log.md)
+- [One change log for watches and backups](change-log.md) (overturned in part)
 - [The feature level](feature-level.md)
 - [What a version means](versions.md)
-- [Finding divergence](divergence.md)
+- [Finding divergence](divergence.md) (overturned in part)
 - [Routine comparisons of the disks](routine-comparisons.md)
-- [Disputes: what happens when no majority can be trusted](disputes.md)
+- [Disputes: what happens when no majority can be trusted](disputes.md) (overturned in part)
 
 ## Failovers and the log's flow
 
-- [Fast failover against false failover](failover.md)
-- [A warm successor](warm-successor.md)
+- [Fast failover against false failover](failover.md) (overturned in part)
+- [A warm successor](warm-successor.md) (overturned in part)
 - [Letting background work yield](background-work.md)
 - [The seconds after a failover](after-a-failover.md)
 - [Work that outlasts a lock manager](slow-work-and-failovers.md)
-- [One controller for the log's flow](one-controller.md)
+- [One controller for the log's flow](one-controller.md) (overturned in part)
 - [Moving the lead off a sick machine](sick-machines.md)
-- [Getting past the leader's link](leaders-link.md)
-- [How the memory log reaches eight followers](fan-out.md)
+- [Getting past the leader's link](leaders-link.md) (overturned in part)
+- [How the memory log reaches eight followers](fan-out.md) (overturned)
 - [Direct delivery across zones](direct-delivery.md)
 - [One measure of a link's health](link-health.md)
 - [A follower's current read in one round trip](current-reads.md)
 - [Where a call's time goes at high rates](latency-at-high-rates.md)
-- [When an entry is proposed, and when answers leave](pacing.md)
-- [Beats, and three workers on small machines](beats.md)
+- [When an entry is proposed, and when answers leave](pacing.md) (overturned in part)
+- [Beats, and three workers on small machines](beats.md) (overturned in part)
 - [A beat for the disk log, under a heavy memory load](disk-beat.md)
 - [A thread for each core](thread-per-core.md)
 - [The slowest 1% on three cores](tail-latency.md)
@@ -46,22 +48,22 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 
 ## Running transactions
 
-- [One life for every call](one-life-for-every-call.md)
+- [One life for every call](one-life-for-every-call.md) (overturned in part)
 - [Reads that are checked at the commit](checked-reads.md)
 - [Blocking code: fewer trips, and a busy row that keeps up](blocking-code.md)
-- [One request path, run by many workers](request-path.md)
-- [One loop, and running ahead of the log](sequencer.md)
-- [Mixed commits](mixed-commits.md)
-- [The speed of transactions that take locks](locking-speed.md)
+- [One request path, run by many workers](request-path.md) (overturned in part)
+- [One loop, and running ahead of the log](sequencer.md) (overturned in part)
+- [Mixed commits](mixed-commits.md) (overturned in part)
+- [The speed of transactions that take locks](locking-speed.md) (overturned in part)
 - [A busy row is held only from its step to the commit](busy-rows-and-latches.md)
 - [Nothing stale passes for current](stale-answers.md)
 - [Programs that are sent whole](unprepared-programs.md)
-- [Overload: where the queue stands](overload.md)
+- [Overload: where the queue stands](overload.md) (overturned in part)
 - [Refused calls, new transactions and hot rows wait in the client](waiting-in-the-client.md)
 - [Credit and fair shares](fair-shares.md)
 - [A crowd that connects at once](handshakes.md)
-- [A thousand clients, and a deep backlog](many-clients.md)
-- [What requests can cost the engine](engine-review.md)
+- [A thousand clients, and a deep backlog](many-clients.md) (overturned in part)
+- [What requests can cost the engine](engine-review.md) (overturned in part)
 
 ## Speed
 
@@ -75,43 +77,43 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Other shapes against 0.5.0](other-shapes.md)
 - [Followers apply beside their loop](appliers.md)
 - [Ten thousand watches](many-watches.md)
-- [Coming back: restarts, copies and lost zones](coming-back.md)
+- [Coming back: restarts, copies and lost zones](coming-back.md) (overturned in part)
 - [Where a recovery's seconds go](recovery-timelines.md)
 - [What a call costs the client](client-cost.md)
-- [The processor at the brief's load](light-load.md)
+- [The processor at the brief's load](light-load.md) (overturned in part)
 - [Entries that leave no garbage, and followers that wake less](entry-ring.md)
-- [How many threads run the wave, and where it ends](threads-by-load.md)
-- [Which thread touches which socket](threads-and-sockets.md)
+- [How many threads run the wave, and where it ends](threads-by-load.md) (overturned in part)
+- [Which thread touches which socket](threads-and-sockets.md) (overturned in part)
 - [Socket buffers that are kept](socket-buffers.md)
-- [What the lock manager's loop spends its time on](loop-speed.md)
-- [Doing a call's first work before it reaches the loop](work-before-the-loop.md)
+- [What the lock manager's loop spends its time on](loop-speed.md) (overturned)
+- [Doing a call's first work before it reaches the loop](work-before-the-loop.md) (overturned)
 - [Two threads taking turns at the loop](taking-turns.md)
-- [One sequencer, or execution split by key](split-execution.md)
+- [One sequencer, or execution split by key](split-execution.md) (overturned in part)
 - [The garbage collector](collector.md)
 
 ## Tables and memory
 
-- [Tables that many workers share](shared-tables.md)
-- [What a row costs the memory tables](leaner-tables.md)
+- [Tables that many workers share](shared-tables.md) (overturned in part)
+- [What a row costs the memory tables](leaner-tables.md) (overturned in part)
 - [Compact rows and a fuller hash index](compact-rows.md)
-- [Which memory tables pay for ordering](table-layout.md)
+- [Which memory tables pay for ordering](table-layout.md) (overturned in part)
 - [Index entries that lie in their rows](derived-indexes.md)
 - [Finding the rows of a lease](lease-rosters.md)
-- [Changing a table online](changing-tables.md)
+- [Changing a table online](changing-tables.md) (overturned in part)
 - [Identities of tables and histories](identities.md)
-- [Rows that expire, and keyed requests](expiry-and-keys.md)
+- [Rows that expire, and keyed requests](expiry-and-keys.md) (overturned in part)
 - [Bounding memory by what is reserved](reserved-memory.md)
-- [A counted budget, and the rest of the 2 GB](counted-budget.md)
-- [Heap budgets that did not add up](heap-budgets.md)
-- [Two stores on RocksDB, and where its defaults mislead](stores.md)
-- [One flush for a disk commit](redo-log.md)
-- [Disk commits by the batch](disk-batches.md)
+- [A counted budget, and the rest of the 2 GB](counted-budget.md) (overturned in part)
+- [Heap budgets that did not add up](heap-budgets.md) (overturned)
+- [Two stores on RocksDB, and where its defaults mislead](stores.md) (overturned in part)
+- [One flush for a disk commit](redo-log.md) (overturned in part)
+- [Disk commits by the batch](disk-batches.md) (overturned in part)
 - [A busy disk row](busy-disk-rows.md)
 - [A lane of credit for disk writes](disk-lane.md)
 - [Writing the log, the outbox and the change log once](writing-once.md)
 - [Recent disk writes on a tape](recent-writes.md)
 - [Loading disk tables and building their indexes](bulk-disk-work.md)
-- [Disk reads that were wasted, or stood in the wrong line](disk-reads.md)
+- [Disk reads that were wasted, or stood in the wrong line](disk-reads.md) (overturned in part)
 - [Disk tables that do not fit in memory](large-tables.md)
 
 ## Interfaces and operation
@@ -120,10 +122,10 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [Filters and descending scans](queries.md)
 - [Queries and watches by topic](topics.md)
 - [A standby site](standby.md)
-- [The client: threads, and finding the lock manager](client.md)
+- [The client: threads, and finding the lock manager](client.md) (overturned in part)
 - [The registry](registry.md)
 - [A broker's users: when a connection ends, and who may take its ID](broker-users.md)
-- [A broker's rules: permissions, limits, kicks and sessions](broker-rules.md)
+- [A broker's rules: permissions, limits, kicks and sessions](broker-rules.md) (overturned in part)
 - [A fleet that reconnects to Artemis, and the private fields that stay](artemis-reconnects.md)
 - [The agent, and imported users](agent.md)
 - [One live session for each client ID](one-live-session.md)
@@ -165,6 +167,6 @@ it was written, and a later one may have overturned it. [The manual](../README.m
 - [The independent tests of 0.7.0](passes-0.7.md)
 - [The recorded check of 0.8.0](recorded-check-0.8.md)
 - [The wave against 0.7.0, part of the way to 0.8.0](wave-against-0.7.md)
-- [The wave in three zones](three-zones.md)
+- [The wave in three zones](three-zones.md) (overturned in part)
 - [Measuring zones on one machine](measuring-zones.md)
 - [A trial of one rule for beats](one-beat.md)

@@ -1,6 +1,6 @@
 # Beats, and three workers on small machines
 
-The disk log's beat below has since been [replaced](disk-batches.md#the-beat).
+> **Overturned in part.** The disk log's beat was [replaced](disk-batches.md#the-beat), and came back [only under a heavy memory load](disk-beat.md). Three workers gave way to [a thread for each core](thread-per-core.md).
 
 **Result.** Nine nodes of three cores, with TLS, run the wave twice as fast flat out. At 60,000 a second they use 3.35 cores instead of 5.6.
 The cost is 1.3 ms of median, and up to 20 ms on a disk commit. **The aims of 600,000 flat out, 400,000 within 10 ms and 2.8 cores are all missed.**

@@ -1,5 +1,7 @@
 # A broker's rules: permissions, limits, kicks and sessions
 
+> **Overturned in part.** Its rule for sessions gave way to [one live session for each client ID](one-live-session.md).
+
 Release 0.5.0 shared only users and client IDs, and only among Artemis brokers. The module `broker` now holds every rule once. The options below were compared on paper, unless they have a figure.
 
 ## Where permissions are kept

@@ -1,5 +1,7 @@
 # One change log for watches and backups
 
+> **Overturned in part.** The change log now lies in [a column family of its own](writing-once.md).
+
 ## The problem
 
 A watch could resume only from the memory log's window, so a reset always lost its place, and a rolling restart under load did too. The only cure for a mistaken delete was the last full backup.

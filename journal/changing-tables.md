@@ -1,5 +1,7 @@
 # Changing a table online
 
+> **Overturned in part.** A client no longer works out a row's names from the order of messages: [tables and histories have identities](identities.md).
+
 A table's definition could not change, so an application's second release needed a new table and a copy.
 
 ## No row is rewritten

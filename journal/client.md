@@ -1,5 +1,7 @@
 # The client: threads, and finding the lock manager
 
+> **Overturned in part.** Under overload, calls now wait in the client for [credit](fair-shares.md#credit).
+
 Every figure here was taken on the 32-core machine while other work kept its load average between 45 and 95. Compare rows with
 one another; the tails mostly measure that other work.
 

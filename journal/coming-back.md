@@ -1,5 +1,7 @@
 # Coming back: restarts, copies and lost zones
 
+> **Overturned in part.** An heir no longer waits out a surge before its warm-up: [background work yields](background-work.md) instead.
+
 [Where a recovery's seconds go](recovery-timelines.md) continues this entry.
 
 ## Five of nine are killed

@@ -1,5 +1,7 @@
 # A counted budget, and the rest of the 2 GB
 
+> **Overturned in part.** The heap is now [320 MiB](bugs/f4-less-room-for-tables.md), not 352.
+
 [The design before](heap-budgets.md) measured the live heap and refused work when it was high. Legal callers still ended nodes: 64 HTTP
 watchers that did not read, or a wide schema with a copy for each credential. A node with full tables reached 2,191 MiB against its 2,048,
 although the tables had only 954.

@@ -1,5 +1,7 @@
 # Disk commits by the batch
 
+> **Overturned in part.** Under a heavy memory load, small batches [keep a beat again](disk-beat.md).
+
 ## The problem
 
 Three nodes made 19,000 to 32,000 disk commits a second. Each had an entry of Raft, and eight writes of the table store on every node: its outbox row twice, its outcome three times, two rows of the change log, and the row itself. A beat of 20 ms was most of a light commit's time.

@@ -1,5 +1,7 @@
 # Disk reads that were wasted, or stood in the wrong line
 
+> **Overturned in part.** The filter of absent keys [left the heap](recent-writes.md), and has no limit of ten million keys.
+
 Three ordinary uses of a disk table went badly in 0.2.0. The figures here are single runs of three nodes on a machine that was busy with other work, so they show the kind of
 change and not its size.
 

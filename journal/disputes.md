@@ -1,5 +1,7 @@
 # Disputes: what happens when no majority can be trusted
 
+> **Overturned in part.** It turned down a comparison after every copy. [Routine comparisons](routine-comparisons.md) now make one.
+
 ## The problem
 
 [Finding divergence](divergence.md) let a majority of the seats decide, and let everybody go on serving if there was none. Both halves gave wrong answers.

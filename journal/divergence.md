@@ -1,5 +1,7 @@
 # Finding divergence
 
+> **Overturned in part.** A majority of the seats no longer decides: [a majority of independent copies does](disputes.md). The disks are also [compared all the time](routine-comparisons.md).
+
 ## The problem
 
 Release 0.2.0 never compared two nodes' tables. A fork of the disk log showed only as a crash, much later, and a wrong memory row would be served for as long as the process ran and then

@@ -1,5 +1,7 @@
 # What requests can cost the engine
 
+> **Overturned in part.** Its separate guards gave way to [a counted budget](counted-budget.md), and its turns to [fair shares](fair-shares.md).
+
 ## How the problem was found
 
 The engine was read line by line against its promises, then given scripted scenarios in the simulator and 10,000 rounds of random

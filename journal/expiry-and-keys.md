@@ -1,5 +1,7 @@
 # Rows that expire, and keyed requests
 
+> **Overturned in part.** [No wall clock](bugs/t1-most-clocks-come-back-ahead.md) measures an outage any longer, and the lock manager [writes a keyed request's version](bugs/an-unnoted-version-leaves-the-history.md) itself.
+
 ## Where the time is kept
 
 | option | verdict |

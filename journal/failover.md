@@ -1,5 +1,7 @@
 # Fast failover against false failover
 
+> **Overturned in part.** The silence [follows the health of the links](link-health.md#timeouts), and a frozen lock manager [is replaced sooner](link-health.md#a-frozen-lock-manager).
+
 The targets: 150 ms with no commits after the lock manager is killed, 700 ms when it is frozen, and no failover without cause on a
 busy host. One timeout cannot give all three, so a death and a silence are detected apart.
 

@@ -1,6 +1,6 @@
 # How the memory log reaches eight followers
 
-This is the trial behind release 0.2. Relays [came back](leaders-link.md) in 0.3.
+> **Overturned.** This is the trial behind release 0.2. Relays [came back](leaders-link.md) in 0.3.
 
 **Result.** The leader sends every entry straight to every follower. Nothing else was clearly better unless the leader's link
 was full, and then relays doubled the rate. The price is a known limit: nine voters cost the leader 1,660 B a wave transaction,

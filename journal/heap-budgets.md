@@ -1,6 +1,6 @@
 # Heap budgets that did not add up
 
-This is the design of 0.2.0. [A counted budget](counted-budget.md) has replaced it.
+> **Overturned.** This is the design of 0.2.0. [A counted budget](counted-budget.md) has replaced it.
 
 Every part of a node bounded its own use of the heap, and each bound had a test. Nobody had added them: requests being read
 160 MiB, HTTP 176, waiters 96, locks 96, entries on their way 96, unconfirmed results 128, prepared programs 48, and more,

@@ -1,5 +1,7 @@
 # Getting past the leader's link
 
+> **Overturned in part.** [One controller](one-controller.md) chooses the delivery, and across racks a commit [reaches its majority directly](direct-delivery.md).
+
 **Result.** Under load each entry of the memory log goes to one follower, which passes it on, and the followers take turns. The busiest of nine nodes then sends
 about 245 B a wave transaction instead of 1,650, answers included. [A later entry](one-controller.md#the-leaders-link) has the rules.
 

@@ -1,5 +1,7 @@
 # What a row costs the memory tables
 
+> **Overturned in part.** The bytes that it only counted were then [saved by a new layout](compact-rows.md).
+
 ## The problem
 
 Tables and prefetching took 1.41 µs of the lock manager's 4.7 for a wave transaction, and 0.79 of a follower's 1.8. A device took 296 B.

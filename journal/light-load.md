@@ -1,5 +1,7 @@
 # The processor at the brief's load
 
+> **Overturned in part.** The lever that it names was then used: [beats](beats.md) make far fewer entries.
+
 **Result.** At 60,000 transactions a second, nine nodes use 8.1 to 9.1 CPU-seconds for 100,000 in their first minute, against an aim of 6.5. Most of that pays for small messages and for flushes, and not for transactions.
 The only large lever is the number of entries a second, and it costs latency.
 

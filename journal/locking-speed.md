@@ -1,5 +1,7 @@
 # The speed of transactions that take locks
 
+> **Overturned in part.** Interactive transactions [check their reads at the commit](checked-reads.md), [workers take the locks](one-life-for-every-call.md), and recent writes [lie on a tape](recent-writes.md).
+
 Two goals were missed: 20,000 disk and mixed commits a second with the wave's p99 within 10 ms (it was 71), and 60,000 interactive admissions (54,000).
 Much of both misses was the driver's growing heap and a busy host. The unchanged server, measured again under a profiler, had a p99 of 14 ms.
 

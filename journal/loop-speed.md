@@ -1,5 +1,7 @@
 # What the lock manager's loop spends its time on
 
+> **Overturned.** The loop no longer runs the calls: [workers do](request-path.md).
+
 ## The problem
 
 The target is 600,000 wave transactions a second, which leaves the loop 1.67 µs for each. The first whole cluster peaked at

@@ -1,5 +1,7 @@
 # A thousand clients, and a deep backlog
 
+> **Overturned in part.** The I/O threads and their hand-overs to the loop gave way to [workers](request-path.md).
+
 **Result.** With 1,000 clients the highest rate within 10 ms rose by 16% on Zen 3, where flat out nothing changed. On Zen 5 it is 195,000 to 256,000 on a busy host, under half
 of the rate with nine clients, and was 452,000 in one search on a quiet one. The goal of 70% is missed.
 

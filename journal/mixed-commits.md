@@ -1,5 +1,7 @@
 # Mixed commits
 
+> **Overturned in part.** A row's next writer [no longer waits for the publish](busy-disk-rows.md), [commits share an entry](disk-batches.md), and a moved commit has [a cursor and a fencing token](versions.md).
+
 ## The problem
 
 One transaction may write a disk table and a memory table. The disk part must survive the loss of every process; the

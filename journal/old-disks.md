@@ -1,5 +1,7 @@
 # Exposing an old disk
 
+> **Overturned in part.** A count of flushes that matches no longer lets a disk vote: [a restarted node never vouches for its own disk](restarted-disks.md).
+
 A disk that comes back from a snapshot has a valid voter id and has forgotten votes and entries. With one stale node it can make a
 majority that lacks acknowledged writes. Nothing on the disk itself shows this.
 

@@ -1,5 +1,7 @@
 # One controller for the log's flow
 
+> **Overturned in part.** Across racks a commit now [reaches its majority directly](direct-delivery.md).
+
 **Result.** `FlowControl` sets the window, the pacing and the delivery from one measurement, the time from an entry's proposal to its commit. The Raft core only carries that out.
 [The last section](#the-leaders-link) has the rules. The flow and sickness logic went from 1,816 lines and 22 numeric constants in 18 files to 1,640 and 21 in 13.
 

@@ -1,5 +1,7 @@
 # One life for every call
 
+> **Overturned in part.** Turns go [by credential](fair-shares.md), and a disk commit [passes on its locks](busy-disk-rows.md) before its flush.
+
 In 0.3.0 a worker ran only reads and memory one-shots. Whatever took locks went to a second scheduler on the loop, with its own queue, parking and held answers, and overload control covered only the first.
 At five times the peak with timeouts of 300 ms, memory writes kept 90% of the peak in time, interactive transactions 59%, disk writes 50% and cold scans 30%.
 

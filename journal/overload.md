@@ -1,5 +1,7 @@
 # Overload: where the queue stands
 
+> **Overturned in part.** The client's window gave way to [credit from the lock manager](fair-shares.md#credit).
+
 The figures are from a machine that other work kept at a load of 20 to 45 on 32 cores, with three nodes on six of them. Each is one run, so compare only large differences.
 
 ## The problem

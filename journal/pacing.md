@@ -1,5 +1,7 @@
 # When an entry is proposed, and when answers leave
 
+> **Overturned in part.** The pause of 250 µs between entries gave way to [beats](beats.md).
+
 ## Tiny entries
 
 At 60,000 transactions a second the lock manager's loop was 91% busy, though it can do ten times as many. A quarter of its time went on waking other threads and a quarter on

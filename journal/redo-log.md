@@ -1,5 +1,7 @@
 # One flush for a disk commit
 
+> **Overturned in part.** The entries of a large write now go to [files of their own](writing-once.md).
+
 ## The problem
 
 A write of the disk log appended to RocksDB's write-ahead file and flushed it, and then wrote and flushed the [mark](bugs/h8-bad-bit-passes-for-a-torn-tail.md).

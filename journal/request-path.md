@@ -1,5 +1,7 @@
 # One request path, run by many workers
 
+> **Overturned in part.** Calls that take locks [run on the workers too](one-life-for-every-call.md).
+
 In 0.2.0 a call crossed three threads and was counted by eighteen separate guards, and one thread ran every transaction. Two symptoms had that one cause.
 Callers that kept within every stated limit could fill the heap, because each guard saw only its own queue. And the wave stopped near 300,000
 transactions a second with most of a 32-core machine idle.

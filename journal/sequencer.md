@@ -1,5 +1,7 @@
 # One loop, and running ahead of the log
 
+> **Overturned in part.** One loop still runs both logs, but [many workers](request-path.md) run the transactions, and a follower's read [asks for a read index](current-reads.md).
+
 The options below were compared on paper, except where a figure is given.
 
 ## One thread for both logs

@@ -1,5 +1,7 @@
 # Tables that many workers share
 
+> **Overturned in part.** The buckets and the rows have [a more compact layout](compact-rows.md).
+
 The tables of 0.2.0 ([table-layout.md](table-layout.md)) belong to one thread. Workers need tables in which a call can
 latch what it touches without waiting, can always be undone, and pays no extra cache miss for either. Ordered tables
 also ran the wave at a third of the speed of hashed ones.

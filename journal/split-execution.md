@@ -1,5 +1,7 @@
 # One sequencer, or execution split by key
 
+> **Overturned in part.** One sequencer did not stay. Execution is still not split by key: [workers share the tables](request-path.md).
+
 **Result.** One sequencer stays, and it is what limits the wave. In a prototype, four threads ran uniform keys 1.5 to
 2.8 times as fast as one, for 1.4 to 2.5 times the CPU. On one hot key every split was slower than none. The prototype is only the
 easy part of such an engine, so the product does not have one.

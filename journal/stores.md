@@ -1,5 +1,7 @@
 # Two stores on RocksDB, and where its defaults mislead
 
+> **Overturned in part.** A small write of the log takes [one flush of a file of its own](redo-log.md). Large ones, the outbox and the change log are [written once](writing-once.md).
+
 The disk log and the disk tables are two databases, not two column families of one, which would share a write queue: a
 write stall of the tables would hold up the log. The table store has no write-ahead log, since the disk log is one.
 

@@ -1,6 +1,6 @@
 # Which memory tables pay for ordering
 
-This describes the tables of 0.2.0. [shared-tables.md](shared-tables.md) says what changed when workers came to share them.
+> **Overturned in part.** [Workers share the tables](shared-tables.md), and the rows and the hash index have [a more compact layout](compact-rows.md).
 
 One thread runs every transaction, so the tables bound the whole product. The target of 600,000 wave
 transactions a second leaves 1.7 µs for each, and on the test machine one dependent load from 512 MB

@@ -1,5 +1,7 @@
 # Which thread touches which socket
 
+> **Overturned in part.** Clients' sockets now belong to [workers](request-path.md), and a small machine has [one thread for each core](thread-per-core.md).
+
 ## The problem
 
 One thread runs a node. At the target rate its leader sends 200 MB/s to each of eight followers, which is more system-call

@@ -1,5 +1,7 @@
 # How many threads run the wave, and where it ends
 
+> **Overturned in part.** Followers [apply beside their loop](appliers.md), and a small machine has [one thread for each core](thread-per-core.md).
+
 The [request path](request-path.md) lets any number of workers run calls. This file is about how many should, and about what limits the wave once they do.
 
 **Result.** The lock manager is no longer the limit. Flat out, nine nodes on one machine commit 1.7 times what 0.2.0 does in alternating runs, and **the aim of four times is missed**:

@@ -1,5 +1,7 @@
 # The wave in three zones
 
+> **Overturned in part.** The relays that were measured here gave way to [direct delivery](direct-delivery.md).
+
 ## The question
 
 Beats, lazy followers and a thread for each core were all tuned over loopback. Does their gain survive a network on which a round trip takes 2 ms and sending costs processor time?

@@ -1,5 +1,7 @@
 # A warm successor
 
+> **Overturned in part.** The warm-up now [yields to the node's own work](background-work.md), and is [half as long](recovery-timelines.md).
+
 ## The problem
 
 At 350,000 tx/s, commits resumed 0.1 s after the lock manager was killed, but the slowest call took 1.2 to 1.5 s. The new lock manager committed 65,000

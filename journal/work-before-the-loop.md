@@ -1,5 +1,7 @@
 # Doing a call's first work before it reaches the loop
 
+> **Overturned.** [A worker now takes a call from its socket to its answer](request-path.md).
+
 **Result.** The connection's I/O thread builds a call's keys, hashes and new rows. Flat out on nine nodes, the wave went from 306,000 to
 409,000 a second and the claim from 415,000 to 484,000. That is on the slower of two kinds of machine, and with the smaller changes of
 [pacing](pacing.md) included.
