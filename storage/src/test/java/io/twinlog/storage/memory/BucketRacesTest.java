@@ -17,6 +17,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races whose windows are too narrow for random work to hit. Keys carry chosen hashes, to put them where they meet. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -53,35 +55,60 @@ class BucketRacesTest {
             ByteSink sink = new ByteSink();
             // A tree, so that its readers do not latch the bucket and prevent the splits.
             IntStream.range(0, 200).forEach(i -> put(store.access(), tables.getFirst(), key(steady.hash(), i), sink));
-            TableAccess reshaper = store.newAccess(Mode.LATCHING);
-            List<RowKey> bunch =
-                    IntStream.range(0, 30).mapToObj(i -> key(i << 13, 0)).toList();
-            List<IntConsumer> readers = IntStream.range(0, 6)
-                    .mapToObj(_ -> reader(store.newAccess(Mode.LATCHING), tables.getFirst(), steady))
-                    .toList();
-            race(
-                    4000,
-                    turn -> {
-                        MemoryTable table = tables.get(turn % 2);
-                        bunch.forEach(key -> put(reshaper, table, key, sink));
-                        bunch.forEach(key -> reshaper.remove(table, key, sink));
-                        reshaper.releaseLatches();
-                    },
-                    readers);
+            readWhileReshaping(store, tables, steady);
         }
     }
 
-    /** The same race, with the reader held up just after it has read the directory. The stranger's latch looks sound. */
+    /** Its readers latch the bucket, so the segments change only between their reads. */
     @Test
-    void aBucketIsNotTrustedOnceItsSegmentHasPassedToAnotherTable() {
+    void soIsOneInATableThatIsHashedOnWholeKeys() {
         try (MemoryStore store = new MemoryStore(1)) {
-            MemoryTable table = withChosenHashes(store);
+            List<MemoryTable> tables = List.of(store.createHashed(), store.createHashed());
+            RowKey steady = KeyShape.withHashesBetween(
+                            tables.getFirst(), HashIndex.HASH_LIMIT / 2, HashIndex.HASH_LIMIT, 1)
+                    .getFirst();
+            put(store.access(), tables.getFirst(), steady, new ByteSink());
+            readWhileReshaping(store, tables, steady);
+        }
+    }
+
+    private static void readWhileReshaping(MemoryStore store, List<MemoryTable> tables, RowKey steady) {
+        TableAccess reshaper = store.newAccess(Mode.LATCHING);
+        ByteSink sink = new ByteSink();
+        List<RowKey> bunch = bunchFor(tables.getFirst());
+        List<IntConsumer> readers = IntStream.range(0, 6)
+                .mapToObj(_ -> reader(store.newAccess(Mode.LATCHING), tables.getFirst(), steady))
+                .toList();
+        race(
+                4000,
+                turn -> {
+                    MemoryTable table = tables.get(turn % 2);
+                    bunch.forEach(key -> put(reshaper, table, key, sink));
+                    bunch.forEach(key -> reshaper.remove(table, key, sink));
+                    reshaper.releaseLatches();
+                },
+                readers);
+    }
+
+    /** Enough keys of one bucket to split its segment. */
+    private static List<RowKey> bunchFor(MemoryTable table) {
+        return table.hashesWholeKeys
+                ? KeyShape.withHashesBetween(table, 0, 30 << 13, 30)
+                : IntStream.range(0, 30).mapToObj(i -> key(i << 13, 0)).toList();
+    }
+
+    /** The same race, with the reader held up just after it has read the directory. The stranger's latch looks sound. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBucketIsNotTrustedOnceItsSegmentHasPassedToAnotherTable(boolean wholeKeys) {
+        try (MemoryStore store = new MemoryStore(1)) {
+            MemoryTable table = wholeKeys ? store.createHashed() : withChosenHashes(store);
             HashIndex index = Objects.requireNonNull(table.index);
             KeyCursor reader = new KeyCursor(new HeldLatches(1, 0), new LeafHints(table.set));
             long entry = index.segmentOf(0);
             assertTrue(reader.readBucket(index, 0, entry));
 
-            IntStream.range(0, 30).forEach(i -> put(store.access(), table, key(i << 13, 0), new ByteSink()));
+            bunchFor(table).forEach(key -> put(store.access(), table, key, new ByteSink()));
             // The splits have freed that segment, and a new table takes a freed one.
             IntStream.range(0, 30).forEach(_ -> withChosenHashes(store));
             assertFalse(Latch.isChanging(Latch.read(HashIndex.bucketIn(entry, 0))));

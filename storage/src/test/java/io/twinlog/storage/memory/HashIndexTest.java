@@ -17,33 +17,54 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashIndexTest {
+    private static final int BUNCH = HashIndex.HASH_LIMIT >> 10;
+
     /** Neighbouring hashes are the worst that someone who knew the seed could choose. */
     @ParameterizedTest
     @CsvSource({"0, 1", "536865912, 1", "268433000, 1", "0, 1000", "7, 107374"})
     void bunchedHashesStayCorrectAndSmall(int first, int stride) {
         try (MemoryStore store = new MemoryStore(1)) {
             MemoryTable table = store.createHashed((_, _, length) -> length);
-            ByteSink sink = new ByteSink();
-            long emptyBytes = store.usedBytes();
-            List<RowKey> keys = new ArrayList<>(IntStream.range(0, 5000)
-                    .mapToObj(i -> keyWithHash(first + i * stride))
-                    .toList());
-            Collections.shuffle(keys, new Random(first));
-            keys.forEach(key -> table.put(key, key.array(), 0, key.length(), sink));
-            assertThat(store.usedBytes() - (long) keys.size() * SizeClass.MIN_BYTES)
-                    .isLessThan(50L * Segment.bytesOfSize(0));
-
-            Collections.shuffle(keys, new Random(stride));
-            for (RowKey key : keys) {
-                sink.truncate(0);
-                table.remove(key, sink);
-                assertThat(sink.toByteArray()).isEqualTo(key.array());
-                assertThat(table.get(key, sink)).isEqualTo(MemoryTable.ABSENT);
-            }
-            assertThat(store.usedBytes()).isEqualTo(emptyBytes);
+            fillAndEmpty(
+                    store,
+                    table,
+                    IntStream.range(0, 5000)
+                            .mapToObj(i -> keyWithHash(first + i * stride))
+                            .toList());
         }
+    }
+
+    /** The second bunch lies across the first split. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, (HashIndex.HASH_LIMIT - BUNCH) / 2, HashIndex.HASH_LIMIT - BUNCH})
+    void soDoThoseOfWholeKeys(int first) {
+        try (MemoryStore store = new MemoryStore(1)) {
+            MemoryTable table = store.createHashed();
+            fillAndEmpty(store, table, KeyShape.withHashesBetween(table, first, first + BUNCH, 5000));
+        }
+    }
+
+    private static void fillAndEmpty(MemoryStore store, MemoryTable table, List<RowKey> bunched) {
+        ByteSink sink = new ByteSink();
+        long emptyBytes = store.usedBytes();
+        List<RowKey> keys = new ArrayList<>(bunched);
+        Random random = new Random(keys.getLast().hash());
+        Collections.shuffle(keys, random);
+        keys.forEach(key -> table.put(key, key.array(), 0, key.length(), sink));
+        assertThat(store.usedBytes() - (long) keys.size() * SizeClass.MIN_BYTES)
+                .isLessThan(50L * Segment.bytesOfSize(0));
+
+        Collections.shuffle(keys, random);
+        for (RowKey key : keys) {
+            sink.truncate(0);
+            table.remove(key, sink);
+            assertThat(sink.toByteArray()).isEqualTo(key.array());
+            assertThat(table.get(key, sink)).isEqualTo(MemoryTable.ABSENT);
+        }
+        assertThat(store.usedBytes()).isEqualTo(emptyBytes);
     }
 
     @Test

@@ -2,7 +2,9 @@ package io.twinlog.storage.memory;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Families of keys that stress different paths. Each maps a number to a key laid out for {@link CheckedTable#GROUP}. */
 enum KeyShape {
@@ -51,6 +53,15 @@ enum KeyShape {
         byte[] bytes = new byte[length];
         new SplittableRandom(seed).nextBytes(bytes);
         return bytes;
+    }
+
+    /** A table that is hashed on whole keys may work a hash out again, so its hashes can be chosen only by a search. */
+    static List<RowKey> withHashesBetween(MemoryTable table, int first, int end, int count) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> table.hashed(noise(number, Long.BYTES), 0, Long.BYTES))
+                .filter(key -> key.hash() >= first && key.hash() < end)
+                .limit(count)
+                .toList();
     }
 
     /** Neighbouring numbers differ only in the frame. */

@@ -208,6 +208,21 @@ class RegistryRowsTest {
                 });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theUsualTakeoverNeedsNoNotice(boolean atOneBroker) {
+        Registry east = open("east", db);
+        Registry winner = atOneBroker ? east : open("west", cluster.connect());
+        admit(east);
+
+        Registration latest = admit(winner);
+        cluster.runFor(SECOND / 10);
+
+        assertThat(losses).containsExactly(Loss.DISPLACED);
+        assertThat(latest.isLive()).isTrue();
+        assertThat(rows("registry_takeovers")).isEmpty();
+    }
+
     @Test
     void aNoticeDisplacesOnlyTheConnectionThatItNamesExactly() {
         Registry east = open("east", db);

@@ -15,6 +15,7 @@ import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.World;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,9 +56,16 @@ class WakeUpsTest {
         }
     }
 
+    /** A burst of wake-ups comes about every two seconds, so a single second would pass or fail by where it lies. */
     @Test
     void aFollowerAppliesEntriesWhileItIsAwakeAnyway() {
-        assertThat(wakeUpsOfAFollowerInASecond()).isLessThan(950);
+        long[] tenths = LongStream.generate(() -> wakeUpsOfAFollowerIn(SECOND / 10))
+                .limit(40)
+                .sorted()
+                .toArray();
+
+        assertThat(tenths[20] * 10).as("in a usual second").isLessThan(950);
+        assertThat(LongStream.of(tenths).sum() / 4).as("with the bursts").isLessThan(1000);
     }
 
     @Test
@@ -66,7 +74,7 @@ class WakeUpsTest {
         long wakeUps = 0;
         for (int pause = 0; pause < 4; pause++) {
             pauseTheLeader(70 * MILLISECOND);
-            wakeUps += wakeUpsOfAFollowerInASecond();
+            wakeUps += wakeUpsOfAFollowerIn(SECOND);
         }
         assertThat(examinations()).isEqualTo(before);
         assertThat(wakeUps / 4).isLessThan(1000);
@@ -87,9 +95,9 @@ class WakeUpsTest {
         return world.trace().count(Coverage.EXAMINATION_BEGUN);
     }
 
-    private long wakeUpsOfAFollowerInASecond() {
+    private long wakeUpsOfAFollowerIn(long nanos) {
         long before = wakeUpsOfFollowers();
-        cluster.runFor(SECOND);
+        cluster.runFor(nanos);
         return (wakeUpsOfFollowers() - before) / 8;
     }
 

@@ -1,16 +1,27 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Arguments;
+import io.twinlog.client.Mirror;
+import io.twinlog.client.Prepared;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients meet while the feature level rises under them. */
 class RisingLevelTest extends EngineScenario {
@@ -53,6 +64,39 @@ class RisingLevelTest extends EngineScenario {
         letTheLevelRise();
 
         assertThat(client.all(Reply.Welcome.class).getLast().version()).isEqualTo(Wire.HIGHEST_VERSION);
+    }
+
+    @Test
+    void aMirrorFollowsItsTableThroughTheRise() {
+        startAt(FeatureLevel.LOWEST_LIVE);
+        create(counters(diskTable(DISK)));
+        await(increment(db, "a", DISK));
+        Mirror mirror = await(db.mirrorAsync(DISK, List.of()));
+
+        letTheLevelRise();
+        await(increment(db, "a", DISK));
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("count", "total")));
+        cluster.runFor(2 * SECOND);
+
+        assertThat(mirror.get("a").orElseThrow().getLong("total")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPreparedProgramThatWasRefusedForTheLevelRunsOnceThatHasRisen(boolean writes) {
+        startAt(FeatureLevel.LOWEST_LIVE);
+        Prepared newest = steps(steps -> {
+                    steps.scan(Scan.of(MEMORY).columns("id"));
+                    if (writes) {
+                        steps.put(MEMORY, row("a", 1));
+                    }
+                })
+                .prepare();
+        Twinlog early = cluster.connect();
+        assertFails(early.runAsync(newest, Arguments.none()), ErrorCode.INCOMPATIBLE);
+        letTheLevelRise();
+
+        assertThat(await(early.runAsync(newest, Arguments.none())).steps()).hasSize(writes ? 2 : 1);
     }
 
     @Test
