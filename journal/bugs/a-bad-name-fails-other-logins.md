@@ -5,4 +5,4 @@
 - **Cause.** A busy broker reads up to 64 users at once, and the client refuses a program with such a string.
 - **Fix.** `Users.find` splits the batch, as it does for a name that is too long, and takes that name for no user's.
 - **Cost.** Such a batch takes up to six reads for each bad name.
-- **Test.** `ClusteredBrokersTest.aNameWithHalfACharacterDoesNotHideTheUsersThatAreReadWithIt`
+- **Test.** `BrokerTest.aNameThatNoRowCanHaveDoesNotHideTheUsersThatAreReadWithIt`

@@ -11,3 +11,5 @@
 **Test.** `HeldLevelTest`.
 
 **Cost.** Until the level rises, the order of an HTTP listing is unchecked, as in 0.4.0.
+
+Since 0.8.0 no cluster runs below feature level 6. This code and its tests are gone.

@@ -9,4 +9,4 @@ The guess is gone, and clients share one TLS context with HTTP.
 
 **Cost.** During an upgrade, and until a starting node has read its level, a client's handshake costs what it did in 0.5.0.
 
-**Test.** `KeyTypesTest.aPeerOfRelease05IsKnownWithAnyKeys`.
+**Test.** `KeyTypesTest.aPeerIsKnownWithAnyKeys`.

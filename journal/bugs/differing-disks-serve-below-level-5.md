@@ -18,3 +18,5 @@
 - **Tests.** `DisputeBelowLevel5Test` runs all of `DisputeTest` at level 4, with the cases above. Of its 24, 22 failed before. On real processes beside 0.5.0, a wrong seat withheld its row through an old verdict, a restart and a downgrade of another seat. `--trust` repaired it, and all three went back to 0.5.0 in the same epoch.
 - **What lost.** A flag that each node keeps for itself needs no record, but the wrong majority and the replicas would go on serving. A pardon stored beside the old id would have left the other seats unable to tell an old copy of that disk.
 - **What is left.** A node of 0.5.0 serves a table that waits, and gives up its own tables when most seats differ from it.
+
+Since 0.8.0 no cluster runs below feature level 6. This code and its tests are gone.

@@ -12,7 +12,7 @@
 - Two lists that differ where both are committed prove a fork. Such a peer counts as one of another cluster, so its roster, its sightings and its Raft messages are ignored.
 - `Rivals` says which side gives way. With the same seats it is the one without a working majority. Its disks may be intact, but two intact disks with contradicting commits cannot both keep their votes.
 - A node takes a roster by gossip only from one whose own tables hold it. Otherwise a node with an empty disk could carry one side's roster to the other, as it did in one scripted seed of 700.
-  `OldMachinesTest.aNodeWithAnEmptyDiskCarriesNoRosterFromOneHistoryToTheOther` shows it.
+  `OldMachinesTest.aNodeWithAnEmptyDiskCarriesNoConfigFromOneHistoryToTheOther` shows it.
 - A node that gives way forgets its sightings, and never takes the roster from its own disk again. If its process has that roster, it exits.
 
 **Tests.** `ForksTest`, with 12 seeds of each kind. 17 of the 24 failed before, and 150 of each passed once with the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** It does not keep `unavailable`.
 
-**Test.** `RisingLevelTest.aPreparedWriteThatHadToWaitForTheLevelThenWorks`.
+**Test.** `RisingLevelTest.aPreparedProgramThatWasRefusedForTheLevelRunsOnceThatHasRisen`.
 
 **Cost.** Such a program is compiled for each call while it is refused.

@@ -11,3 +11,5 @@
 **Test.** `KeyedCallTest.aCopyThatCanOpenNoWatchWaitsForTheFirstToNoteItsVersion`.
 
 **Cost.** When the version is really lost, the error comes at the deadline and not at once.
+
+Since 0.8.0 no cluster runs below feature level 6. This code and its tests are gone.

@@ -15,5 +15,5 @@
 ## Two suspicions that were no bugs
 
 - **A node of 0.5.0 keeps a dispute's record that came with a copy.** It does. But a record only withholds tables, its holder asks for a comparison, and every comparison writes the record anew on all disks.
-  `DisputeBelowLevel5Test.aRecordThatOutlivedItsDisputeGoesByItself` passed with no change.
+  `DisputeTest.aRecordThatOutlivedItsDisputeGoesByItself` passed with no change.
 - **A survivor that is handed the lead for a reset waits needlessly.** Only heavy calls from before the reset wait, and only until a node is spare. One of them may be what ended the majority, so the wait is meant.

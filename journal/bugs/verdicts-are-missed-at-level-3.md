@@ -7,3 +7,5 @@
 - **Fix.** [No node of 0.4.0 runs beside 0.6.0](../feature-level.md#dropping-levels-2-and-3), so every verdict is told at once, and the holding back is gone.
 - **Test.** `DivergenceTest.aMissedVerdictIsRememberedAtTheOldLevelToo` runs at level 4, with a verdict such as 0.5.0 gives. `belowLevel5AMissedVerdictOfThisReleaseIsRememberedToo` has one from a real comparison. There a node that was killed withholds the table, and is rebuilt only after a second comparison, about 18 s later. `scripts/test-upgrade` shows that real nodes of 0.4.0 are refused.
 - **Cost.** A running cluster of 0.4.0 is upgraded in two steps.
+
+Since 0.8.0 no cluster runs below feature level 6. This code and its tests are gone.
