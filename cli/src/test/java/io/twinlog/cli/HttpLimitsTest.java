@@ -27,8 +27,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -169,6 +171,29 @@ class HttpLimitsTest {
         socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
         socket.getOutputStream().write(text.getBytes(UTF_8));
         return socket;
+    }
+
+    /** The connection stays open. */
+    private static void put(Socket socket, int id, int timeoutMillis) {
+        String body = "{\"timeoutMs\": %d, \"steps\": [%s]}".formatted(timeoutMillis, PUT.formatted(id));
+        String request = "POST /v1/tx HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s";
+        try {
+            socket.getOutputStream()
+                    .write(request.formatted(ROOT, body.length(), body).getBytes(UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads the next answer, which must be an error. */
+    private static boolean isRefusedUnsent(Socket socket) {
+        try {
+            return new Scanner(socket.getInputStream(), UTF_8)
+                    .findWithinHorizon("\"outcome\": ?\"\\w+\"", 0)
+                    .contains("not_applied");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String statusOf(Socket socket) throws IOException {
@@ -363,20 +388,20 @@ class HttpLimitsTest {
                 .filter(name -> !name.equals(follower))
                 .toArray(String[]::new);
         cluster.pause(others);
-        // Once a write is refused unsent, the node has given up its connections to the silent lock manager.
-        String probe = "{\"timeoutMs\": 500, \"steps\": [" + PUT.formatted(4) + "]}";
-        assertThat(Waiting.until(
-                        () -> as(ROOT, follower)
-                                .send("POST", "/v1/tx", probe)
-                                .body()
-                                .at("/error/outcome")
-                                .asText()
-                                .equals("not_applied"),
-                        PATIENCE))
-                .isTrue();
-        double refused = metric(http, "failures_total{code=\"unavailable\"}");
-        try (Socket _ = send(
-                follower, ROOT, "POST /v1/tx", "{\"timeoutMs\": 60000, \"steps\": [" + PUT.formatted(200) + "]}")) {
+        double refused;
+        // Each HTTP thread has its own connection to the lock manager, and finds it silent in its own time. One socket
+        // stays with one thread, so once a write on it is refused unsent, the next is kept back too.
+        try (Socket caller = send(follower, "")) {
+            BooleanSupplier probe = () -> {
+                put(caller, 4, 500);
+                return isRefusedUnsent(caller);
+            };
+            assertThat(Waiting.until(probe, PATIENCE)).isTrue();
+            // The second begins as the first is answered, so it is running when its caller leaves.
+            put(caller, 4, 500);
+            put(caller, 200, 60_000);
+            assertThat(isRefusedUnsent(caller)).isTrue();
+            refused = metric(http, "failures_total{code=\"unavailable\"}");
             http.send("POST", "/v1/tx", "{\"timeoutMs\": 500, \"steps\": []}").refused(503, "unavailable");
         }
         http.send("POST", "/v1/tx", "{\"timeoutMs\": 1000, \"steps\": []}").refused(503, "unavailable");
