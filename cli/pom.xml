@@ -123,6 +123,34 @@
           <type>pom</type>
         </dependency>
       </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <!-- The tarball has no journal, so its copy of the manual keeps only the words of each link to it. -->
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <delete dir="${project.build.directory}/manual"/>
+                    <copy todir="${project.build.directory}/manual">
+                      <fileset dir="${project.basedir}/.." includes="README.md CHANGELOG.md docs/**"/>
+                    </copy>
+                    <replaceregexp match="\[([^\[\]]+)\]\((\.\./)?journal[^)]*\)" replace="\1" flags="g" encoding="UTF-8">
+                      <fileset dir="${project.build.directory}/manual" includes="**/*.md"/>
+                    </replaceregexp>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

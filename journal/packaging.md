@@ -12,6 +12,17 @@ The stores of 0.2.0 called a hook before every write, and a hidden flag pointed 
 
 The store's own tests now get real refusals from the system, through a file size limit of zero.
 
+## The journal stays out of the tarball
+
+The journal is several times the size of the manual, and of no use to an operator. But the manual links to it for proofs and for the causes of open bugs.
+
+| option | verdict |
+| --- | --- |
+| Take those links out of the manual | A reader of the sources would lose them, and each new one would fail the tarball's test |
+| Point them to a web address | The project has none |
+| Leave them dead in the tarball | The test of links would need an exception |
+| Keep only their words in the tarball's copy | Chosen. It is one replacement in `cli/pom.xml` |
+
 ## The start cache
 
 A client command spends most of its time loading and setting up classes. Whole-process times in ms, the median of nine alternating runs, on a busy machine with

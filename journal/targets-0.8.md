@@ -36,7 +36,7 @@ The zones are [a relay on one machine](measuring-zones.md).
 | Bytes between zones for a transaction | No more than before; 200 by choice | *440* | Three nodes: 543, and 427 compressed, with the brokers' own | [Missed](direct-delivery.md#the-bytes-between-zones) for 200. The first part was never measured on nine nodes at full rate |
 | A zone's links stall on and off | Within 50 ms after 2 s | *Late throughout* | Under 50 ms after the first second, on three nodes at 3,000 a second | [Met at that size](link-health.md#the-lead) and in the simulator. `faults zones` failed on crowded cores |
 | No commit while the lock manager is frozen, ms | 250 | *450* | 451, 235, 266 | [Missed in two of three](link-health.md#a-frozen-lock-manager). The quick rule needs 5 s of steady calls first |
-| Clients, watches and replicas work at a round trip of a second | | *No lock manager* | | [Met in the simulator](bugs/slow-links-keep-no-lock-manager.md) |
+| Clients, watches and replicas work at a round trip of a second | | *No lock manager* | | [Met for commits](bugs/slow-links-keep-no-lock-manager.md), in the simulator. Watches and replicas were never measured that far away |
 | The latency is confirmed on separate machines | | | | Never measured |
 
 ## Size and recovery

@@ -26,11 +26,7 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory></outputDirectory>
       <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
-        <include>docs/**</include>
-        <include>journal/**</include>
         <include>deploy/**</include>
         <include>adapters/aedes/*.*</include>
         <include>adapters/aedes/src/**</include>
@@ -41,6 +37,10 @@
         <include>examples/standalone/embedded/pom.xml</include>
         <include>examples/standalone/embedded/src/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/manual</directory>
+      <outputDirectory></outputDirectory>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/../launcher/src/main/resources/io/twinlog/launcher</directory>
