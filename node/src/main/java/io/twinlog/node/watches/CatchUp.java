@@ -42,10 +42,6 @@ final class CatchUp {
     private final Consumer<WatchStream> onCurrent;
     private final NavigableMap<Long, Set<WatchStream>> waiting = new TreeMap<>();
     private final Map<ClientConnection, Set<WatchStream>> congested = new LinkedHashMap<>();
-
-    /** By the disk index whose settlement they wait for. */
-    private final NavigableMap<Long, Set<WatchStream>> held = new TreeMap<>();
-
     private final List<Scan> scans;
 
     private int turn;
@@ -78,20 +74,10 @@ final class CatchUp {
         }
     }
 
-    void holdUntilSettled(WatchStream watch, long diskIndex) {
-        watch.awaitedIndex = diskIndex;
-        put(held, diskIndex, watch);
-    }
-
-    private boolean hasSettledWatches() {
-        return !held.isEmpty() && held.firstKey() <= outcomes.get().settledThrough();
-    }
-
     /** For a watch that has no cursor. */
     void remove(WatchStream watch) {
         remove(congested, watch.connection, watch);
         remove(waiting, watch.position, watch);
-        remove(held, watch.awaitedIndex, watch);
     }
 
     private static <K> void remove(Map<K, Set<WatchStream>> sets, K key, WatchStream watch) {
@@ -109,9 +95,6 @@ final class CatchUp {
     }
 
     void poll(long nowNanos) {
-        while (hasSettledWatches()) {
-            Objects.requireNonNull(held.pollFirstEntry()).getValue().forEach(this::add);
-        }
         if (nowNanos >= retryNanos) {
             retryNanos = nowNanos + CONGESTED_RETRY_NANOS;
             for (ClientConnection connection : List.copyOf(congested.keySet())) {
@@ -132,7 +115,7 @@ final class CatchUp {
 
     /** The nanoseconds until {@link #poll} has more to do. */
     long waitNanos(long nowNanos) {
-        if (hasWork() || hasSettledWatches()) {
+        if (hasWork()) {
             return 0;
         }
         return congested.isEmpty() ? Long.MAX_VALUE : Math.max(retryNanos, nowNanos) - nowNanos;

@@ -28,6 +28,10 @@ final class Freshness {
         provedNanos = nowNanos;
     }
 
+    long provedNanos() {
+        return provedNanos;
+    }
+
     /** Asks for the next proof if one is due, and returns whether the last is recent. */
     boolean check(long nowNanos) {
         if (nowNanos - askedNanos >= ASK_PERIOD_NANOS) {

@@ -5,17 +5,13 @@ import io.twinlog.protocol.Storage;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
 import io.twinlog.transactions.state.Outcomes;
-import io.twinlog.transactions.state.Writes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -47,7 +43,6 @@ final class WatchCursor {
     private final Output output;
     private final Supplier<Outcomes> outcomes;
     private final int fewestToHoldFor;
-    private final Map<Integer, Set<WatchStream>> byDiskTable = new HashMap<>();
     private final WatchIndex audience = new WatchIndex();
     private final Map<WatchGroup, List<Batch>> held = new LinkedHashMap<>();
     private long heldBytes;
@@ -75,25 +70,19 @@ final class WatchCursor {
     /** The watch must need nothing from before the next entry. */
     void add(WatchStream watch) {
         audience.add(watch);
-        if (watch.table.definition().storage() == Storage.DISK) {
-            byDiskTable
-                    .computeIfAbsent(watch.table.id(), _ -> new LinkedHashSet<>())
-                    .add(watch);
-        }
         watch.cursor = this;
     }
 
     void remove(WatchStream watch) {
         audience.remove(watch);
-        byDiskTable.computeIfPresent(watch.table.id(), (_, all) -> all.remove(watch) && all.isEmpty() ? null : all);
         watch.cursor = null;
     }
 
     void read(ByteBuffer entry, Supplier<OldRows> oldRows, long lastPosition) {
-        if (!byDiskTable.isEmpty() && outcomes.get().hasUnsettledChain()) {
-            holdWatchesOfChains(new MemoryEntry(entry), lastPosition);
-        }
         WatchIndex.News news = audience.read(entry, oldRows);
+        if (!news.changes().isEmpty() && outcomes.get().hasUnsettledChain()) {
+            holdWatchesOfChains(new MemoryEntry(entry), news.changes());
+        }
         news.invalidated().forEach(this::endInvalidated);
         // A batch has one set of column names, so it does not span a change of the schema.
         boolean alters = !news.alterations().isEmpty();
@@ -108,34 +97,35 @@ final class WatchCursor {
         news.alterations().forEach(this::endDropped);
     }
 
-    /**
-     * A reset would give the unsettled commits of a chain other versions, which would not compare with those that a watcher had
-     * got for their neighbours. So the watches of their disk tables stay before the entry. See journal/busy-disk-rows.md.
-     */
-    private void holdWatchesOfChains(MemoryEntry record, long lastPosition) {
+    /** Takes out the watches that the entry has a change for which a reset could still move. They stay before the entry. */
+    private void holdWatchesOfChains(MemoryEntry record, Map<WatchGroup, List<Reply.Change>> changes) {
         long before = record.position();
-        Map<Integer, Long> awaitedByTable = new TreeMap<>();
+        Map<Long, Long> unsettled = new HashMap<>();
         while (record.next()) {
             if (record.isChained() && record.diskIndex() > outcomes.get().settledThrough()) {
-                for (Writes write = record.writes(); write.next(); ) {
-                    if (byDiskTable.containsKey(write.tableId())) {
-                        awaitedByTable.put(write.tableId(), record.diskIndex());
-                    }
-                }
+                unsettled.put(record.position(), record.diskIndex());
             }
         }
-        if (!awaitedByTable.isEmpty()) {
-            flush();
+        if (!unsettled.isEmpty()) {
+            changes.forEach((group, all) -> all.reversed().stream()
+                    .map(Reply.Change::position)
+                    .filter(unsettled::containsKey)
+                    .findFirst()
+                    .ifPresent(last -> hold(group, before, last, Objects.requireNonNull(unsettled.get(last)))));
         }
-        awaitedByTable.forEach((tableId, diskIndex) -> {
-            for (WatchStream watch : List.copyOf(byDiskTable.getOrDefault(tableId, Set.of()))) {
-                if (watch.position < lastPosition) {
-                    remove(watch);
-                    watch.position = Math.max(watch.position, before);
-                    output.holdUntilSettled(watch, diskIndex);
-                }
+    }
+
+    private void hold(WatchGroup group, long before, long position, long diskIndex) {
+        if (held.containsKey(group)) {
+            send(group);
+        }
+        for (WatchStream watch : List.copyOf(group.watches)) {
+            if (watch.position < position) {
+                remove(watch);
+                watch.position = Math.max(watch.position, before);
+                output.holdUntilSettled(watch, diskIndex);
             }
-        });
+        }
     }
 
     private void gather(WatchGroup group, List<Reply.Change> changes, long through) {

@@ -60,6 +60,7 @@ public final class WatchService implements AutoCloseable {
     private final Delivery delivery;
     private final WatchCursor live;
     private final CatchUp catchUp;
+    private final HeldWatches held;
     private final Map<ClientConnection, Map<Long, WatchStream>> byConnection = new LinkedHashMap<>();
 
     private final Places places = new Places(Limits.WATCHES_PER_NODE);
@@ -84,6 +85,7 @@ public final class WatchService implements AutoCloseable {
         Output output = new Output();
         live = new WatchCursor(output, this::outcomes, 2);
         catchUp = new CatchUp(history, this::past, this::outcomes, output, this::onCaughtUp);
+        held = new HeldWatches(memory, catchUp::add, watch -> end(watch, Reply.WatchEnd.GAP));
         delivery = new Delivery(memory, this::onCongested);
     }
 
@@ -216,6 +218,7 @@ public final class WatchService implements AutoCloseable {
                 watch.cursor.remove(watch);
             } else {
                 catchUp.remove(watch);
+                held.remove(watch);
             }
         }
     }
@@ -267,6 +270,7 @@ public final class WatchService implements AutoCloseable {
         } else if (!freshness.check(nowNanos)) {
             endAll(Reply.WatchEnd.UNAVAILABLE);
         }
+        held.poll(nowNanos, freshness.provedNanos());
         if (count() == 0) {
             return Long.MAX_VALUE;
         }
@@ -288,7 +292,8 @@ public final class WatchService implements AutoCloseable {
         if (live.holdsChanges() && now >= nextFlushNanos) {
             nextFlushNanos = now + Math.min(live.flush() * GATHER_NANOS_PER_WATCH, LONGEST_GATHER_NANOS);
         }
-        return Math.min(catchUp.waitNanos(now), live.holdsChanges() ? nextFlushNanos - now : Long.MAX_VALUE);
+        long lagging = held.hasSettled() ? 0 : catchUp.waitNanos(now);
+        return Math.min(lagging, live.holdsChanges() ? nextFlushNanos - now : Long.MAX_VALUE);
     }
 
     /** The live cursor must hold no changes. */
@@ -346,7 +351,7 @@ public final class WatchService implements AutoCloseable {
 
         @Override
         public void holdUntilSettled(WatchStream watch, long diskIndex) {
-            catchUp.holdUntilSettled(watch, diskIndex);
+            held.add(watch, diskIndex);
         }
 
         @Override

@@ -7,7 +7,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
@@ -155,6 +154,14 @@ class ChainedCommitsTest extends EngineScenario {
         return watched;
     }
 
+    /** Until several writes are published and not settled. */
+    private void awaitUnsettledWrites() {
+        for (int tries = 0; count(DISK, BUSY) < versions.size() + 10; tries++) {
+            assertThat(tries).isLessThan(1000);
+            var _ = increment(db, "between", MEMORY);
+        }
+    }
+
     /** Other commits come between the chain's, so that no token is its write's exact version by chance. */
     private void strikeAChainThrice(Fault fault, boolean mixed) {
         cluster.nodes().forEach(node -> node.logDisk().setSlowness(20 * MILLISECOND));
@@ -164,11 +171,7 @@ class ChainedCommitsTest extends EngineScenario {
                 var _ = increment(db, "between", MEMORY);
                 cluster.runFor(MILLISECOND);
             }
-            // Until several writes are published and not settled.
-            for (int tries = 0; count(DISK, BUSY) < versions.size() + 10; tries++) {
-                assertThat(tries).isLessThan(1000);
-                var _ = increment(db, "between", MEMORY);
-            }
+            awaitUnsettledWrites();
             cluster.nodes().forEach(node -> node.logDisk().hang(50 * MILLISECOND, false));
             cluster.runFor(10 * MILLISECOND);
             strike(fault);
@@ -201,23 +204,76 @@ class ChainedCommitsTest extends EngineScenario {
         assertThat(errors).isEmpty();
     }
 
-    @Test
-    void aChainOnHungDisksHoldsUpNoWatchOfAnotherTable() {
-        NavigableMap<Long, Version> inMemory = watch(db, MEMORY);
-        NavigableMap<Long, Version> onDisk = watch(db, DISK);
+    private void hangTheDisksUnderAChain() {
+        cluster.nodes().forEach(node -> node.logDisk().setSlowness(20 * MILLISECOND));
         keepAdding(1, 30, true);
         cluster.runFor(100 * MILLISECOND);
-        cluster.nodes().forEach(node -> node.logDisk().hang(SECOND, false));
+        awaitUnsettledWrites();
+        cluster.nodes().forEach(node -> node.logDisk().hang(FOR_EVER, false));
+    }
+
+    @Test
+    void aChainOnHungDisksHoldsUpNoWatchOfOtherRows() {
+        NavigableMap<Long, Version> onDisk = watch(db, DISK);
+        List<WatchEvent> ofAnotherRow = new ArrayList<>();
+        await(db.watchAsync(MEMORY, List.of(Value.of("another")), null, ofAnotherRow::add));
+        hangTheDisksUnderAChain();
         cluster.runFor(300 * MILLISECOND);
 
-        assertThat(inMemory.lastKey()).isGreaterThan(onDisk.lastKey());
+        Version written = await(increment(db, "another", MEMORY)).version();
+        cluster.runFor(20 * MILLISECOND);
+        assertThat(changesIn(ofAnotherRow))
+                .extracting(WatchEvent.Change::version)
+                .containsExactly(written);
+        cluster.runFor(3 * SECOND);
+        assertThat(ofAnotherRow).noneMatch(WatchEvent.Gap.class::isInstance);
         assertThat(onDisk.lastKey()).isEqualTo(versions.size());
+
+        hangFlushes(0);
         assertOneOrder();
         cluster.await("the watch has caught up", () -> onDisk.size() == versions.size());
     }
 
     @Test
-    @KnownBug(journal = "a-moved-chain-and-its-watcher-disagree", failsWith = "the next change")
+    void aWatchOfAMemoryTableSkipsAChainOnHungDisksAndSaysSo() {
+        List<WatchEvent> events = new ArrayList<>();
+        await(db.watchAsync(MEMORY, List.of(), null, events::add));
+        hangTheDisksUnderAChain();
+        cluster.runFor(1500 * MILLISECOND);
+
+        assertThat(events).filteredOn(WatchEvent.Gap.class::isInstance).hasSize(1);
+        assertThat(changesIn(events))
+                .extracting(WatchEvent.Change::version)
+                .allMatch(version -> version.compareTo(versions.lastEntry().getValue()) <= 0);
+        Version written = await(increment(db, "another", MEMORY)).version();
+        cluster.runFor(20 * MILLISECOND);
+        assertThat(changesIn(events).getLast().version()).isEqualTo(written);
+
+        hangFlushes(0);
+        assertOneOrder();
+        assertThat(events).filteredOn(WatchEvent.Gap.class::isInstance).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAILOVER", "CUT_OFF"})
+    void aWatchOfAMemoryTableMissesNoWriteOfAChainAtA(Fault fault) {
+        List<NavigableMap<Long, Version>> watches = many(4, _ -> watch(cluster.connect(), MEMORY));
+
+        strikeAChainThrice(fault, true);
+
+        for (NavigableMap<Long, Version> watched : watches) {
+            cluster.await("it has the last write", () -> watched.containsKey((long) versions.size()));
+            assertThat(watched.values()).containsExactlyElementsOf(versions.values());
+        }
+    }
+
+    private static List<WatchEvent.Change> changesIn(List<WatchEvent> events) {
+        return events.stream()
+                .flatMap(event -> event instanceof WatchEvent.Changes batch ? batch.changes().stream() : Stream.empty())
+                .toList();
+    }
+
+    @Test
     void aWatcherOfAMemoryTableGetsVersionsAboveThoseOfTheEarlierWriters() {
         List<WatchEvent.Change> changes = new ArrayList<>();
         await(db.watchAsync(MEMORY, List.of(Value.of(BUSY)), null, event -> {
@@ -228,6 +284,8 @@ class ChainedCommitsTest extends EngineScenario {
 
         strikeAChainThrice(Fault.POWER_CUT, true);
 
+        assertThat(versions.values()).anyMatch(Version::isBound);
+        assertThat(changes).hasSizeGreaterThan(300);
         // The row in memory counts the writes of its epoch.
         for (WatchEvent.Change change : changes) {
             long count = Objects.requireNonNull(change.newRow()).getLong("count");
@@ -238,6 +296,14 @@ class ChainedCommitsTest extends EngineScenario {
                             .allMatch(earlier -> earlier.compareTo(change.version()) < 0))
                     .as("the next change")
                     .isTrue();
+            Version next = versions.values().stream()
+                    .filter(version -> version.epoch() == change.version().epoch())
+                    .skip(count)
+                    .findFirst()
+                    .orElse(null);
+            if (next != null) {
+                assertThat(next.fencingToken()).as("the next token").isGreaterThan(change.version());
+            }
         }
     }
 
