@@ -19,6 +19,9 @@ sealed interface ChecksumMessage {
     int VERDICT = 3;
     int FINDINGS = 4;
 
+    /** Release 0.7 leaves out its origins until it has taken a comparison's first step in the memory log. */
+    int EARLY_FINDINGS = 2;
+
     /** An appeal is sent as a verdict with this id. No comparison has it. */
     long APPEAL = 0;
 
@@ -122,15 +125,15 @@ sealed interface ChecksumMessage {
         return switch (kind) {
             case QUESTION -> new Question(ChecksumSample.read(in));
             case ANSWER -> new Answer(ChecksumSample.read(in), in.readString());
-            case FINDINGS ->
+            case FINDINGS, EARLY_FINDINGS ->
                 new Findings(
                         in.readLong(),
                         in.readString(),
                         in.readEnum(Stage.values()),
                         in.readVarLong(),
                         in.readVarLong(),
-                        in.readString(),
-                        in.readString(),
+                        kind == FINDINGS ? in.readString() : ChecksumVote.UNKNOWN_ORIGIN,
+                        kind == FINDINGS ? in.readString() : ChecksumVote.UNKNOWN_ORIGIN,
                         readDigests(in));
             case VERDICT -> {
                 Verdict verdict = new Verdict(

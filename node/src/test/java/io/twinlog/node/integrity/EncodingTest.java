@@ -55,6 +55,17 @@ class EncodingTest {
     }
 
     @Test
+    void theFindingsOfRelease07BeforeItsFirstStep() {
+        ByteSink sent =
+                new ByteSink().writeByte(0xFF).writeByte(2).writeLong(77).writeString("n2");
+        sent.writeByte(2).writeVarLong(3).writeVarLong(1);
+
+        assertThat(ChecksumMessage.decode(sent.toByteArray()))
+                .isEqualTo(
+                        new ChecksumMessage.Findings(77, "n2", ChecksumMessage.Stage.SPOILED, 3, 1, "", "", Map.of()));
+    }
+
+    @Test
     void disputes() {
         for (int round = 0; round < ROUNDS; round++) {
             Disputes disputes =
