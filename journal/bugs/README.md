@@ -38,6 +38,7 @@ A bug that touches several parts stands under one of them.
 | [A leader with a damaged log withheld its sound tables](a-damaged-log-withholds-sound-tables.md) | Fixed |
 | [A leader with damaged tables kept its sound log from a follower](damaged-tables-withhold-a-sound-log.md) | Fixed |
 | [A listed seat was awaited, but never asked](a-listed-seat-is-awaited-but-never-asked.md) | Fixed |
+| [A lock manager dropped the early findings of a node of 0.7.0](early-findings-of-0-7-were-dropped.md) | Fixed |
 | [A lock manager on a rationed processor could be examined late](a-rationed-leader-is-examined-late.md) | Fixed |
 | [A lost seat never rejoined if the seats had changed back to the first ones](a-lost-seat-misses-a-change-back.md) | Fixed |
 | [A lost seat's last commit was overwritten without notice](h4-lost-seats-last-commit-is-overwritten.md) | Fixed |
@@ -349,7 +350,6 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A watch from a cluster's very start got a needless gap](a-watch-from-the-start-gets-a-needless-gap.md) | Partly fixed |
 | [A watch from a plain version gets a gap at a reset](a-plain-version-gets-a-gap-at-a-reset.md) | Partly fixed |
-| [After a reset, a chain's writers and its watcher had versions that did not compare](a-moved-chain-and-its-watcher-disagree.md) | Partly fixed |
 | [A commit that was slow to arrive stopped a watch](a-large-commit-stops-a-distant-watch.md) | Fixed |
 | [A disk watch got a gap for changes that the change log had](a-disk-watch-skips-changes-that-are-kept.md) | Fixed |
 | [A distant watch kept leaving healthy nodes](a-distant-watch-leaves-healthy-nodes.md) | Fixed |
@@ -381,6 +381,7 @@ A bug that touches several parts stands under one of them.
 | [A watch was told of a drop that never was](a-watch-is-told-of-a-drop-that-never-was.md) | Fixed |
 | [A watch with a prefix missed that its table was dropped](a-prefix-watch-misses-its-drop.md) | Fixed |
 | [A watch's old changes got the later names of their columns](s9-old-changes-get-later-names.md) | Fixed |
+| [After a reset, a chain's writers and its watcher had versions that did not compare](a-moved-chain-and-its-watcher-disagree.md) | Fixed |
 | [An HTTP watch said `progress` in the middle of a backlog](progress-comes-in-a-backlog.md) | Fixed |
 | [An HTTP watch with a prefix got 404 when it resumed after a drop](s8-a-prefix-is-read-by-the-present-schema.md) | Fixed |
 | [An exception stalled a watch that was filling a gap](an-exception-stalls-a-gaps-filling.md) | Fixed |
