@@ -11,6 +11,8 @@ import io.twinlog.protocol.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the client tells a node of a call's deadline, and which calls it never sends. */
 class DeadlineTest extends ScriptedTest {
@@ -76,6 +78,23 @@ class DeadlineTest extends ScriptedTest {
         cluster.nextCall().fail(ErrorCode.TIMED_OUT);
         cluster.nextCall().done(4);
         assertThat(cluster.outcome(result).version().position()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, TIMED_OUT", "510, UNAVAILABLE"})
+    void aCallThatRunsOutOfTimeNamesWhatTookMostOfIt(int refusedMs, ErrorCode expected) {
+        Twinlog db = connect(1000);
+        long madeAt = cluster.nanoTime();
+        CompletableFuture<Result> result = write(db);
+        Received repeat = cluster.nextCall();
+        while (cluster.nanoTime() - madeAt < refusedMs * MS) {
+            repeat.fail(ErrorCode.UNAVAILABLE);
+            repeat = cluster.nextCall();
+        }
+        cluster.pass(900 - (int) ((cluster.nanoTime() - madeAt) / MS));
+        repeat.fail(ErrorCode.TIMED_OUT);
+
+        assertThat(failure(result).code()).isEqualTo(expected);
     }
 
     @Test

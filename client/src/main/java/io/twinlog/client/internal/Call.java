@@ -304,6 +304,12 @@ public abstract class Call extends Flight {
         failed(new Reply.Failed(0, 0, code, message));
     }
 
+    /** A repeat that began late and ran out of time must not hide why the call had to wait. */
+    Reply.Failed causeOf(Reply.Failed failed) {
+        boolean beganLate = retries > 0 && deadline - retryAt < timeout / 2;
+        return failed.code() == ErrorCode.TIMED_OUT && beganLate && lastRefusal != null ? lastRefusal : failed;
+    }
+
     /** Ends a call that no node has, and that it is too late to send. */
     void drop() {
         failed(lastRefusal != null ? lastRefusal : tooLate(0));

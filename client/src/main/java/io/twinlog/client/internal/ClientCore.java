@@ -191,17 +191,18 @@ public final class ClientCore {
     }
 
     private void retryOrFail(Call call, Reply.Failed failed, boolean passing, int mostDoublings) {
+        Reply.Failed cause = call.causeOf(failed);
         // A failed part has ended its transaction, which must start again from the top.
         if (passing && (retryRefusals || call.asksLateNames()) && !closed && !(call.command instanceof Command.Part)) {
             call.retryAt = timing.now() + timing.backoff(Math.min(call.retries++, mostDoublings));
             if (call.retryAt < call.runBy()) {
-                call.lastRefusal = failed;
+                call.lastRefusal = cause;
                 backingOff.add(call);
                 retryAlarm.ringBy(call.retryAt);
                 return;
             }
         }
-        call.failed(failed);
+        call.failed(cause);
     }
 
     private void retryDue() {
