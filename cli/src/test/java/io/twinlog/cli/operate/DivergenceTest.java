@@ -16,19 +16,21 @@ import io.twinlog.launcher.Jvm;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.transactions.state.DiskKeys;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -36,14 +38,20 @@ import org.rocksdb.RocksDBException;
 class DivergenceTest {
     private static final String VICTIM = "n3";
 
+    /** At a higher level the seats compare their disks by themselves, at any moment, and may find a stray row first. */
+    private static final int LEVEL_WITHOUT_ROUTINE = FeatureLevel.RELEASE_0_7;
+
     @TempDir
     Path folder;
 
-    @Test
-    void aNodeThatGoesWrongInEachWayIsFoundAndRebuilt() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {LEVEL_WITHOUT_ROUTINE, FeatureLevel.HIGHEST})
+    void aNodeThatGoesWrongInEachWayIsFoundAndRebuilt(int level) throws Exception {
         int firstPort = FreePorts.find(7);
+        String held = "--max-feature-level=" + level;
         List<NodeSpec> nodes = new ArrayList<>(NodeSpec.onLoopback(3, firstPort));
-        nodes.set(2, nodes.get(2).withFlags(List.of("--listen=127.0.0.1:" + (firstPort + 6))));
+        nodes.replaceAll(node -> node.withFlags(List.of(held)));
+        nodes.set(2, nodes.get(2).withFlags(List.of(held, "--listen=127.0.0.1:" + (firstPort + 6))));
         try (GarblingProxy proxy = new GarblingProxy(firstPort + 4, firstPort + 6);
                 LocalCluster cluster = LocalCluster.up(folder, nodes);
                 Twinlog db = Fixtures.connect(cluster)) {
@@ -70,10 +78,12 @@ class DivergenceTest {
             addStrayRow(cluster, db.tables().schema().table("users").id());
             cluster.start(VICTIM);
             cluster.awaitReady();
-            assertThat(verify(cluster, 3).findValues("differing").stream()
-                            .flatMap(JsonNode::valueStream)
-                            .map(JsonNode::asText))
-                    .containsExactly(VICTIM);
+            if (level == LEVEL_WITHOUT_ROUTINE) {
+                assertThat(verify(cluster, 3).findValues("differing").stream()
+                                .flatMap(JsonNode::valueStream)
+                                .map(JsonNode::asText))
+                        .containsExactly(VICTIM);
+            }
             awaitRebuild(cluster, 1, "disk");
 
             verify(cluster, 0);
@@ -85,7 +95,7 @@ class DivergenceTest {
     @Test
     void aWrongSeatAndItsCopyTieWithTheRightOneUntilTheOperatorNamesIt() throws Exception {
         List<NodeSpec> nodes = NodeSpec.onLoopback(3).stream()
-                .map(node -> node.withFlags(List.of("--disk-log=1m")))
+                .map(node -> node.withFlags(List.of("--disk-log=1m", "--max-feature-level=" + LEVEL_WITHOUT_ROUTINE)))
                 .toList();
         try (LocalCluster cluster = LocalCluster.up(folder, nodes);
                 Twinlog db = Fixtures.connect(cluster)) {
@@ -137,9 +147,11 @@ class DivergenceTest {
     }
 
     private static JsonNode integrity(LocalCluster cluster) {
-        return cluster.status(VICTIM)
-                .orElseGet(new ObjectMapper()::createObjectNode)
-                .path("integrity");
+        List<JsonNode> answers = new ArrayList<>();
+        // A busy node may not answer in the second that the launcher gives it.
+        assertThat(Waiting.until(() -> cluster.status(VICTIM).map(answers::add).isPresent(), PATIENCE))
+                .isTrue();
+        return answers.getFirst().path("integrity");
     }
 
     private static void expectRow(Twinlog db, LocalCluster cluster, String table, String key) {
@@ -148,11 +160,14 @@ class DivergenceTest {
     }
 
     private static void addStrayRow(LocalCluster cluster, int tableId) throws RocksDBException {
-        List<ColumnFamilyDescriptor> families = Stream.of("default", "passing")
-                .map(name -> new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.US_ASCII)))
-                .toList();
-        try (RocksDB tables = RocksDB.open(
-                        cluster.dataFolder(VICTIM).resolve("tables/current").toString(), families, new ArrayList<>());
+        String path = cluster.dataFolder(VICTIM).resolve("tables/current").toString();
+        List<ColumnFamilyDescriptor> families;
+        try (Options options = new Options()) {
+            families = RocksDB.listColumnFamilies(options, path).stream()
+                    .map(ColumnFamilyDescriptor::new)
+                    .toList();
+        }
+        try (RocksDB tables = RocksDB.open(path, families, new ArrayList<>());
                 FlushOptions flush = new FlushOptions()) {
             tables.put(DiskKeys.row(tableId, new byte[] {1, 2, 3}), new byte[] {0});
             tables.flush(flush.setWaitForFlush(true));
