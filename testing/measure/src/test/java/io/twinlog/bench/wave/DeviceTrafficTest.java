@@ -54,11 +54,19 @@ class DeviceTrafficTest {
     }
 
     @Test
-    void acceptsASoundStoreAndKeepsItsDevicesLive() {
+    void acceptsASoundStore() {
         Figures figures = runAcrossReset(Flaw.NONE);
         assertThat(wrong.examples()).isEmpty();
         assertThat(figures.committed()).isBetween(9_700L, 10_300L);
         assertThat(figures.refusals()).isPositive();
+    }
+
+    /** Arrivals are drawn by the answers so far. So only few may be open, or a pause of the store's thread would shift the balance. */
+    @Test
+    void keepsItsDevicesLive() {
+        options.inFlight = 64;
+        runAcrossReset(Flaw.NONE);
+        assertThat(wrong.examples()).isEmpty();
         assertThat(liveAtEnd).isBetween(DEVICES * 9 / 10, DEVICES * 11 / 10);
     }
 
