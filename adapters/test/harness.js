@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -23,13 +25,25 @@ export async function until(holds, describe = () => `never true: ${holds}`) {
   }
 }
 
-/** @type {(besides?: number) => Promise<number>} */
-export async function freePort(besides) {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  await once(server.close(), "close");
-  return port === besides ? freePort(besides) : port;
+/**
+ * Reserves a port for as long as this process runs, since a program may take long to listen there. It lies below the
+ * range that the kernel hands out, and above the launcher's. Other test files see its claim on the same UDP port.
+ */
+export async function freePort() {
+  for (let tries = 0; tries < 100; tries++) {
+    const port = randomInt(28_000, 32_768);
+    const claim = createSocket("udp4").unref();
+    try {
+      await once(claim.bind(port, "127.0.0.1"), "listening");
+      const probe = createServer().listen(port, "127.0.0.1");
+      await once(probe, "listening");
+      await once(probe.close(), "close");
+      return port;
+    } catch {
+      claim.close();
+    }
+  }
+  return assert.fail("found no free port");
 }
 
 /** A process and its children. */

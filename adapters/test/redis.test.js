@@ -64,7 +64,7 @@ for (const { kind, forbidden, isCluster, isUnsafe, release = "" } of kinds)
       const port = await freePort();
       folder = mkdtempSync(join(tmpdir(), "twinlog-"));
       const flags = `--bind 127.0.0.1 --port ${port} --cluster-enabled ${isCluster ? "yes" : "no"}`;
-      const bus = `--cluster-announce-ip 127.0.0.1 --cluster-port ${await freePort(port)}`;
+      const bus = `--cluster-announce-ip 127.0.0.1 --cluster-port ${await freePort()}`;
       server = new Program(
         ["redis-server", ...`${flags} ${bus}`.split(" "), "--dir", folder, "--save", ""],
         process.env,
