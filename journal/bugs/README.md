@@ -469,6 +469,7 @@ A bug that touches several parts stands under one of them.
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
 | [A `KeyedCall` that was run again had no time](k6-keyed-call-has-one-deadline.md) | Fixed |
 | [A call never ended if its answer met a full heap](an-answer-meets-a-full-heap.md) | Fixed |
+| [A call's last repeat could hide why it was refused](a-last-repeat-hides-its-refusal.md) | Fixed |
 | [A client that had only stopped sending was refused, and still heard](a-half-closed-client-is-refused-and-heard.md) | Fixed |
 | [A client that left a long backlog on a slow link passed for live, and lost part of it](a-backlog-on-a-slow-link-is-cut-short.md) | Fixed |
 | [A crowd waited for an attach that the node had forgotten](a-crowd-waits-for-a-forgotten-attach.md) | Fixed |
