@@ -139,7 +139,9 @@ class DivergenceTest {
     }
 
     private static void awaitRebuild(LocalCluster cluster, int divergences, String tables) {
-        assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, PATIENCE))
+        // If the lock manager has missed a short absence, the next routine comparison is a minute away.
+        Duration limit = PATIENCE.plusMinutes(2);
+        assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, limit))
                 .as("the node reports its divergence")
                 .isTrue();
         assertThat(integrity(cluster).path("lastDivergence").asText()).contains(tables);
