@@ -14,7 +14,7 @@ A **site** is a whole cluster. Two sites are paired, and a stateless process, th
 
 1. **A role lasts for a whole epoch.** A change of role is a reset, so it inherits all that is proved about resets: the old epoch's majority is gone before the new one serves, commits in flight are settled, and leases and memory tables end.
 2. **No caller writes in an odd generation**, and no read there claims to be current. The store's own sweeps and index builds rest too. Only the link changes tables.
-3. **No reset, era or restore leaves its generation by itself.** Clocks and `--epoch-above` reach 5 × 10^12 at most. So the next generation outranks any epoch that the old site can reach.
+3. **No reset, era or restore leaves its generation by itself.** Clocks and `--epoch-above` reach 5 × 10^12 at most, and a bound from a later generation [fences](bugs/an-operators-epoch-made-two-primaries.md). So the next generation outranks any epoch that the old site can reach.
 4. **A standby's generation is above its primary's**, before it takes a row from it. Its promotion therefore outranks the old site without asking it. A fenced site that is forced back skips a generation, since its standby may have been promoted meanwhile.
 5. **The standby's tables are the primary's as of one commit**, and its record names that commit. Rows, the schema and the record change in one commit, on condition that the record is the one that the link saw. So any number of links may run, die and repeat themselves.
 6. **While it takes its first copy, it serves nothing and cannot be promoted.**
@@ -22,6 +22,7 @@ A **site** is a whole cluster. Two sites are paired, and a stateless process, th
 8. **Nothing is merged, and nothing is dropped unasked.** The old site follows the new one only if its log shows no change after the last commit that the new one has. Otherwise it waits, and keeps its log, until an operator discards it.
 9. **A client moves only to a primary of a higher generation than any primary that it has met.** It never counts a standby's epochs.
 10. **A call is never run at both sites.** Outcomes are not copied, so the new site answers *unknown* to a write that was first sent in an earlier primary's generation.
+11. **A revocation succeeds only when no site can take the token.** The link [confirms it](bugs/a-revocation-does-not-wait-for-the-standby.md) for the standby's nodes, and a primary loses sight of a standby only on the operator's word.
 
 ### How the parts follow from that
 

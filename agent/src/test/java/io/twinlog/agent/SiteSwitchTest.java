@@ -13,7 +13,7 @@ import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
-import io.twinlog.server.admin.Operator;
+import io.twinlog.server.admin.SiteNodes;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
@@ -49,7 +49,7 @@ class SiteSwitchTest {
         BrokerTables.create(east.db(), "mqtt").join();
         putUser(east, "ada");
         Sites.start(west, east, false).join();
-        var _ = new Link(east, west, Operator::keepChangesAfter, _ -> {}).run();
+        var _ = new Link(east, west, new SiteNodes(), _ -> {}).run();
         while (!west.look().join().is(Phase.FOLLOWING)) {
             Waiting.sleep(BETWEEN_LOOKS);
         }

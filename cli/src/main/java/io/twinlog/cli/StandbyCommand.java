@@ -6,8 +6,10 @@ import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.EpochAboveOption;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.admin.SiteNodes;
 import io.twinlog.server.admin.SiteStatus;
 import io.twinlog.server.json.Records;
+import io.twinlog.server.storage.PairingMark;
 import io.twinlog.standby.ExtraCommits;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Option;
             StandbyCommand.Switch.class,
             StandbyCommand.Promote.class,
             StandbyCommand.Fence.class,
+            StandbyCommand.Forget.class,
             StandbyCommand.Export.class
         })
 final class StandbyCommand {
@@ -89,10 +92,40 @@ final class StandbyCommand {
         @Option(names = "--discard", description = "Drop this site's tables, with any commits that the other lacks.")
         boolean discards;
 
+        @Option(
+                names = "--old-backups",
+                paramLabel = "PATH",
+                split = ",",
+                description =
+                        "All backups of the primary so far, as files or folders. They are marked, so that a restore asks for --epoch-above.")
+        List<Path> oldBackups = List.of();
+
+        @Option(
+                names = "--no-old-backups",
+                description =
+                        "Your word that no backup or copy of the primary's disks so far will be restored without --epoch-above.")
+        boolean hasNoOldBackups;
+
         @Override
-        int run(Site own, Site other) {
+        int run(Site own, Site other) throws IOException {
+            if (oldBackups.isEmpty()
+                    && !hasNoOldBackups
+                    && !other.look().join().record().wasEverPaired()) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "after a switch, a backup from before now would restore to a lower epoch than clients have seen."
+                                + " Have the primary's backups marked with --old-backups PATH, or give --no-old-backups");
+            }
+            markOldBackups();
             SiteStatus site = SiteStatus.of(Sites.start(own, other, discards).join());
+            // One that has ended meanwhile did not know of the standby.
+            markOldBackups();
             return report(Records.json(site), "this site is the standby. Keep this running: twinlog standby link");
+        }
+
+        private void markOldBackups() throws IOException {
+            for (Path place : oldBackups) {
+                PairingMark.putOnAll(place);
+            }
         }
     }
 
@@ -105,10 +138,7 @@ final class StandbyCommand {
     static final class RunLink extends OfTwoSites {
         @Override
         int run(Site own, Site other) {
-
-            new Link(own, other, Operator::keepChangesAfter, System.err::println)
-                    .run()
-                    .join();
+            new Link(own, other, new SiteNodes(), System.err::println).run().join();
             return ExitCodes.FAILED;
         }
     }
@@ -163,6 +193,19 @@ final class StandbyCommand {
         @Override
         int run(Twinlog db) {
             return report(Records.json(SiteStatus.of(new Site(db).fence().join())), "this site takes no writes");
+        }
+    }
+
+    @Command(
+            name = "forget",
+            description = {
+                "Declare to this primary that the other site is stopped for good, so that no revocation waits for it.",
+                "That site can then follow again only with a new copy."
+            })
+    static final class Forget extends ClientCommand {
+        @Override
+        int run(Twinlog db) {
+            return report(Records.json(SiteStatus.of(new Site(db).forgetOther().join())), "this site has no standby");
         }
     }
 

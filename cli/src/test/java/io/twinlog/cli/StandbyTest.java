@@ -162,7 +162,7 @@ class StandbyTest {
         Path tokenFile = folder.resolve("app.token");
         run(0, "credentials add app admin:counts,admin:blobs --to " + tokenFile + east.options());
         String token = Files.readString(tokenFile).strip();
-        run(0, "standby start" + west.options() + east.asOther());
+        run(0, "standby start --no-old-backups" + west.options() + east.asOther());
         startLink(east, west);
         try (Twinlog db = Twinlog.options(east.seats() + "," + west.seats())
                 .token(token)

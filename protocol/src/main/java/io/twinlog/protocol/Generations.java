@@ -42,10 +42,19 @@ public final class Generations {
         return start(Math.max(of(one), of(other))) + Math.max(countOf(one), countOf(other));
     }
 
-    /** The same, in the role of the first. An operator's bound must not turn a standby into a primary. */
+    /** The same, in the role of the first. */
     public static long raise(long epoch, long bound) {
         long raised = max(epoch, bound);
         return isStandby(raised) == isStandby(epoch) ? raised : raised + EPOCHS;
+    }
+
+    /**
+     * The same for a cluster that has served. A bound from a later generation shows that another site may be the primary, so this one
+     * comes out fenced. Otherwise two primaries could share a generation.
+     */
+    public static long raiseByOperator(long epoch, long bound) {
+        long raised = max(epoch, bound);
+        return epoch == 0 || of(raised) == of(epoch) ? raise(epoch, bound) : start(of(raised) | 1) + countOf(raised);
     }
 
     /** The answer to whatever only a primary may do. */

@@ -1,13 +1,11 @@
 package io.twinlog.standby;
 
-import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
-import io.twinlog.protocol.Version;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.ChangePosition;
@@ -35,14 +33,10 @@ public final class Link {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(5);
 
-    /** Has a site keep the changes of a table that it drops after a version, as it does for a continuous backup. */
-    public interface Retention {
-        CompletableFuture<?> keepAfter(Twinlog site, Version version);
-    }
-
     private final Site one;
     private final Site other;
-    private final Retention retention;
+    private final Nodes nodes;
+    private final RevocationRelay revocations;
     private final Consumer<String> news;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private volatile String told = "";
@@ -52,10 +46,11 @@ public final class Link {
     private volatile long knownSerial = -1;
 
     /** @param news is told what the link does or waits for, whenever that changes */
-    public Link(Site one, Site other, Retention retention, Consumer<String> news) {
+    public Link(Site one, Site other, Nodes nodes, Consumer<String> news) {
         this.one = one;
         this.other = other;
-        this.retention = retention;
+        this.nodes = nodes;
+        revocations = new RevocationRelay(nodes);
         this.news = news;
         nextReportNanos = one.nowNanos();
     }
@@ -142,10 +137,14 @@ public final class Link {
         return rank(ones) > rank(others) ? decide(one, ones, other, others) : decide(other, others, one, ones);
     }
 
-    /** The successor may have another standby by now. But a standby that was itself replaced fences nobody. */
+    /**
+     * The successor may have another standby by now, and the site may have disks from before the pairing. But a standby that was
+     * forgotten fences nobody.
+     */
     private static boolean isReplaced(SiteView site, SiteView successor) {
         return site.is(Phase.PRIMARY)
-                && site.record().otherId() == successor.record().siteId()
+                && (site.record().otherId() == successor.record().siteId()
+                        || !site.record().wasEverPaired())
                 && successor.supersedes(site);
     }
 
@@ -155,7 +154,7 @@ public final class Link {
                 : " has known a later primary. Promote that site with --force, or this one with --force --epoch-above "
                         + successor.epoch();
         tell("Fencing " + name(own) + ", since " + name(successor) + why);
-        return old.asIn(own).fence();
+        return old.asIn(own).order(new SiteRequest.Fence());
     }
 
     private static int rank(SiteView view) {
@@ -226,8 +225,7 @@ public final class Link {
 
     /** The schema is read after the position. The edits between the two are known by their revisions, and are not made again. */
     private CompletableFuture<?> beginCopy(Site primary, SiteView source, Site standby, SiteView own) {
-        return retention
-                .keepAfter(primary.db(), source.version())
+        return nodes.keepChangesAfter(primary.db(), source.version())
                 .thenCompose(_ -> primary.changes(source.version(), source.version()))
                 .thenCompose(page -> primary.asIn(source)
                         .schema()
@@ -251,7 +249,12 @@ public final class Link {
     }
 
     private CompletableFuture<?> pump(Site primary, SiteView source, Site standby, SiteView own) {
-        Pump pump = new Pump(primary, standby, own, (theirs, written) -> onWritten(primary, theirs, standby, written));
+        Pump pump = new Pump(primary, standby, own, (theirs, written, hasAllCommits) -> {
+            onWritten(primary, theirs, standby, written);
+            if (hasAllCommits && theirs.is(Phase.PRIMARY)) {
+                revocations.onCaughtUp(primary, theirs, standby, written);
+            }
+        });
         return pump.run()
                 .whenComplete(
                         (_, _) -> knownSerial = pump.lastWritten().record().serial())
@@ -278,9 +281,9 @@ public final class Link {
         if (one.nowNanos() - nextReportNanos >= 0) {
             nextReportNanos = one.nowNanos() + BETWEEN_REPORTS.toNanos();
             // If one is lost, the next makes up for it.
-            var _ = retention.keepAfter(
+            var _ = nodes.keepChangesAfter(
                     primary.db(), own.record().progress().position().version());
-            var _ = retention.keepAfter(standby.db(), own.version());
+            var _ = nodes.keepChangesAfter(standby.db(), own.version());
         }
     }
 }

@@ -10,7 +10,6 @@ import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +26,25 @@ final class Pump {
         GAP
     }
 
+    interface Listener {
+        /** @param hasAllCommits whether the standby now has every commit that the primary's view covers */
+        void onWritten(SiteView primarys, SiteView standbys, boolean hasAllCommits);
+    }
+
     /** @param copied null unless the round has read rows */
     private record Round(
             long askedNanos,
             SiteView view,
             RedoPage page,
             @Nullable CopiedRows copied) {
-        /** A page that ends among commits which a reset has moved may lack some that came before the view. */
         boolean isCurrent() {
+            return copied == null && hasAllCommits();
+        }
+
+        /** A page that ends among commits which a reset has moved may lack some that came before the view. */
+        boolean hasAllCommits() {
             Version through = page.through();
-            return copied == null && through.compareTo(view.version()) >= 0 && !through.isBound();
+            return through.compareTo(view.version()) >= 0 && !through.isBound();
         }
 
         long nextNanos() {
@@ -46,17 +54,16 @@ final class Pump {
 
     private final Site primary;
     private final Site standby;
-    private final BiConsumer<SiteView, SiteView> onWritten;
+    private final Listener listener;
     private final CompletableFuture<End> ended = new CompletableFuture<>();
     private volatile SiteView written;
     /** The standby's wall clock is at least this far ahead of the link's steady one. */
     private volatile long leadMillis;
 
-    /** @param onWritten gets the views of the primary and the standby after each round */
-    Pump(Site primary, Site standby, SiteView standbys, BiConsumer<SiteView, SiteView> onWritten) {
+    Pump(Site primary, Site standby, SiteView standbys, Listener listener) {
         this.primary = primary;
         this.standby = standby.asIn(standbys);
-        this.onWritten = onWritten;
+        this.listener = listener;
         written = standbys;
         onAnswer(standbys);
     }
@@ -113,7 +120,7 @@ final class Pump {
         goOn(
                 batch.record(),
                 primary.pause(round.nextNanos() - primary.nowNanos()).thenCompose(_ -> read(batch.record())),
-                writing.thenRun(() -> onWritten.accept(round.view, written)));
+                writing.thenRun(() -> listener.onWritten(round.view, written, round.hasAllCommits())));
     }
 
     /** The rows are read after the view, and the commits end with it. So no row is older than the commits before it. */

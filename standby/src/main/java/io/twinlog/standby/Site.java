@@ -9,10 +9,13 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.site.CopiedRows;
+import io.twinlog.transactions.site.Holder;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.RedoPage;
+import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One site, through a client that has only its addresses. Every request needs {@code admin:*}. */
@@ -25,12 +28,33 @@ public record Site(Twinlog db) {
 
     /** Ends its writes. It completes once that holds. */
     public CompletableFuture<SiteView> fence() {
-        return order(new SiteRequest.Fence());
+        return look().thenCompose(view -> {
+            if (view.is(Phase.PRIMARY) && !view.record().wasEverPaired()) {
+                // Its promotion would leave the generation in which its backups restore.
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "this cluster has never had a standby. To end its writes, stop its nodes");
+            }
+            return order(new SiteRequest.Fence());
+        });
     }
 
     /** Completes once it is the primary. See {@link SiteRequest.Promote}. */
     public CompletableFuture<SiteView> promote(boolean isForced, long epochAbove) {
         return look().thenCompose(view -> order(new SiteRequest.Promote(isForced, epochAbove, view.nowMillis())));
+    }
+
+    /** Ends the pairing, so that no revocation waits for the other site. */
+    public CompletableFuture<SiteView> forgetOther() {
+        return ask(new SiteRequest.Unpair());
+    }
+
+    public CompletableFuture<List<Holder>> holders() {
+        return send(new SiteRequest.ReadHolders())
+                .thenApply(result -> new ByteSource(result.encoded()).readList(Holder::read));
+    }
+
+    public CompletableFuture<SiteView> forget(List<Holder> holders) {
+        return ask(new SiteRequest.ForgetHolders(holders));
     }
 
     /** For a request that was decided by a view, and must not run once that is out of date. */

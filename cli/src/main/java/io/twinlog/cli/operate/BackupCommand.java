@@ -15,6 +15,7 @@ import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.storage.BackupFile;
+import io.twinlog.server.storage.PairingMark;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -140,7 +141,13 @@ public final class BackupCommand implements Callable<Integer> {
     private String makeFile(Twinlog db) throws IOException, InterruptedException {
         long beganNanos = System.nanoTime();
         try (Progress _ = new Progress(() -> state)) {
-            String address = copyFromAnyNode(db, committedIndex(db));
+            long index = committedIndex(db);
+            boolean wasPaired = isPaired(db);
+            String address = copyFromAnyNode(db, index);
+            // A standby that was started meanwhile has not found this file to mark.
+            if (!wasPaired && isPaired(db)) {
+                PairingMark.putOn(file);
+            }
             if (toStandardOutput) {
                 Files.copy(file, System.out);
                 if (System.out.checkError()) {
@@ -150,6 +157,15 @@ public final class BackupCommand implements Callable<Integer> {
             tellCluster(db, Duration.ofNanos(System.nanoTime() - beganNanos));
             return address;
         }
+    }
+
+    /** A backup does not fail for want of this answer. */
+    private static boolean isPaired(Twinlog db) {
+        return new Operator(db.withTimeout(POSITION_TIMEOUT))
+                .status()
+                .handle((status, error) ->
+                        error == null && status.site() != null && status.site().otherSite() != null)
+                .join();
     }
 
     private void tellCluster(Twinlog db, Duration age) {

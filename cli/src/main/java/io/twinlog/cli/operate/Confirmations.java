@@ -2,10 +2,15 @@ package io.twinlog.cli.operate;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
+import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.admin.SiteStatus;
 import io.twinlog.server.security.CredentialReader;
+import io.twinlog.standby.Site;
+import io.twinlog.standby.StandbyConfirmation;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +21,8 @@ import java.util.function.Function;
 /** Tells the {@link Holders} of a change of a credential, and finds out whether they have all put it into effect. */
 final class Confirmations {
     private static final Duration PATIENCE = Duration.ofMillis(3L * CredentialReader.GRACE_MILLIS);
+
+    private static final String TO_WAIT_AGAIN = ". To wait again, repeat 'grant', 'retire' or 'revoke'";
 
     private Confirmations() {}
 
@@ -58,6 +65,29 @@ final class Confirmations {
         }
     }
 
+    /**
+     * Throws an {@link IllegalStateException} unless a standby has the change in effect too.
+     *
+     * @param before the lock manager's status from before the change
+     */
+    static void awaitOtherSite(Twinlog db, NodeStatus before, Version change) {
+        SiteStatus site = before.site();
+        if (site == null || before.features().level() < FeatureLevel.RELEASE_0_8) {
+            return;
+        }
+        String obstacle = StandbyConfirmation.await(new Site(db), change, PATIENCE)
+                // An asker that has taken its own rights away cannot find out, and has no need to without another site.
+                .exceptionally(error -> site.otherSite() == null
+                        ? ""
+                        : "this command cannot find out whether the other site has it: "
+                                + TwinlogException.unwrap(error).getMessage()
+                                + (refusesTheAsker(error) ? ". Use another token" : ""))
+                .join();
+        if (!obstacle.isEmpty()) {
+            throw new IllegalStateException("the change is in effect at this site, but " + obstacle + TO_WAIT_AGAIN);
+        }
+    }
+
     private static Operator impatient(Twinlog db) {
         return new Operator(db.withTimeout(Duration.ofMillis(CredentialReader.GRACE_MILLIS)));
     }
@@ -80,7 +110,7 @@ final class Confirmations {
         return new IllegalStateException("the change is committed, but not confirmed by " + seats
                 + ". A node that is stopped obeys it when it starts. One that is out of this command's reach, and cut off from the others,"
                 + " still serves stale reads under the old credentials, until it is stopped or back in touch."
-                + " If a replica or a former seat no longer runs, say so with 'twinlog credentials forget NODE'."
-                + " To wait again, repeat 'grant', 'retire' or 'revoke'");
+                + " If a replica or a former seat no longer runs, say so with 'twinlog credentials forget NODE'"
+                + TO_WAIT_AGAIN);
     }
 }

@@ -193,7 +193,7 @@ public final class CredentialsCommand {
     @Command(description = "Show the read replicas and former seats that must confirm a revocation, beside the seats.")
     void holders(@Mixin ClientOptions client) {
         try (Twinlog db = client.connect()) {
-            List<Seat> nodes = db.transact(new Holders(db)::withoutSeats).value();
+            List<Seat> nodes = new Holders(db).withoutSeats();
             if (client.json()) {
                 out().println(Json.text(Records.json(Map.of("holders", nodes))));
             } else {
@@ -210,11 +210,7 @@ public final class CredentialsCommand {
                     List<String> nodes,
             @Mixin ClientOptions client) {
         try (Twinlog db = client.connect()) {
-            Holders holders = new Holders(db);
-            db.transact(tx -> {
-                holders.forget(tx, nodes);
-                return true;
-            });
+            new Holders(db).forget(nodes);
         }
     }
 
@@ -275,8 +271,9 @@ public final class CredentialsCommand {
             });
             onCommitted.run();
             Thread.sleep(CredentialReader.SPREAD_MILLIS);
-            if (loser != null) {
+            if (loser != null && holders != null) {
                 Confirmations.await(db, committed.value(), mayRefuse, loser, committed.version());
+                Confirmations.awaitOtherSite(db, holders.status(), committed.version());
             }
         }
     }

@@ -21,6 +21,7 @@ import io.twinlog.raft.RaftLog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -217,10 +218,13 @@ public final class DiskTables {
     }
 
     List<byte[]> rowsWrittenBy(Entry entry) {
-        byte[] payload = payloadOf(entry);
-        return payload != null && isEngineCommand(entry)
-                ? machine.rowsWrittenBy(Arrays.copyOfRange(payload, 1, payload.length))
-                : List.of();
+        return engineCommandOf(entry).map(machine::rowsWrittenBy).orElse(List.of());
+    }
+
+    static Optional<byte[]> engineCommandOf(Entry entry) {
+        return Optional.ofNullable(payloadOf(entry))
+                .filter(_ -> isEngineCommand(entry))
+                .map(payload -> Arrays.copyOfRange(payload, 1, payload.length));
     }
 
     LogMark applied() {

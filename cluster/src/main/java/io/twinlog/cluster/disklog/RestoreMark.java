@@ -1,5 +1,6 @@
 package io.twinlog.cluster.disklog;
 
+import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
@@ -56,6 +57,11 @@ public final class RestoreMark {
     /** Where a log store holds an entry. */
     public static byte[] entryKey(long index) {
         return LogKeys.entry(index);
+    }
+
+    /** Reads the value under {@link #entryKey}. Empty if the entry is not the engine's. */
+    public static Optional<byte[]> engineCommandIn(byte[] stored) {
+        return DiskTables.engineCommandOf(RaftCodec.readEntry(new ByteSource(stored)));
     }
 
     /** Where a table store says that it was found to differ from a majority's. */

@@ -147,7 +147,7 @@ final class Reconfigurator {
                     order, "a majority of the memory group may be up even without those seats, so nothing was reset");
         }
         if (!isTooSoonToReset(disk, own)) {
-            long above = Generations.raise(config.epoch().number(), order.epochAbove());
+            long above = Generations.raiseByOperator(config.epoch().number(), order.epochAbove());
             reset(disk, Generations.max(lowestEpochAfterLoss(disk, own), above + 1), cause);
         }
         return waiting(order, "a new epoch needs a majority of the seats to answer");
@@ -380,7 +380,7 @@ final class Reconfigurator {
         long stored = config.epoch().number();
         long told = context.config().epoch().number();
         long last = Generations.isStandby(told) ? Generations.raise(told, stored) : Generations.raise(stored, told);
-        long number = Generations.max(Generations.raise(last, peers.epochAbove()) + 1, lowestEpoch);
+        long number = Generations.max(Generations.raiseByOperator(last, peers.epochAbove()) + 1, lowestEpoch);
         long sharedId = Generations.of(number) > 0 ? disk.tables.sharedId() : 0;
         Coverage.EPOCH_PROPOSED.mark();
         LOG.info("Proposing epoch {}, because {}", number, cause);

@@ -31,7 +31,6 @@ public final class Operator {
     private static final Duration DECLARATION_TIMEOUT = Duration.ofMinutes(1);
 
     private static final int MOST_REPEATS = 5;
-    private static final long LINKS_FOLLOWER_ID = 1L << 30;
 
     private static final Duration SECOND_OPINION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -133,11 +132,6 @@ public final class Operator {
                                 through.toString(),
                                 "continuousAgeMs",
                                 age.toMillis()));
-    }
-
-    /** Lists a standby's link among the site's continuous backups, for what that keeps of dropped tables. It sets no backup's age. */
-    public static CompletableFuture<AdminActions.Reported> keepChangesAfter(Twinlog site, Version version) {
-        return new Operator(site).reportContinuousBackup(LINKS_FOLLOWER_ID, version, null);
     }
 
     public CompletableFuture<AdminActions.DiskClock> diskClock() {

@@ -5,6 +5,7 @@ import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.roles.Cluster;
+import io.twinlog.protocol.Generations;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.transport.Destinations;
 import io.twinlog.transactions.execute.CredentialHolders;
@@ -23,10 +24,13 @@ record KnownNodes(Cluster cluster, OwnClients clients) implements Destinations {
             return CompletableFuture.completedFuture(true);
         }
         Scan holders = Scan.of(CredentialHolders.TABLE.name()).prefix(Columns.with("cluster", cluster.clusterId()));
+        boolean isStandby = Generations.isStandby(cluster.provenEpoch());
         return CompletableFuture.supplyAsync(
                 () -> {
                     try (Twinlog db = clients.options().token(token).connect(clients.driverOn(thread))) {
-                        return db.reads().list(holders).anyMatch(row -> address.equals(row.getString("address")));
+                        return (isStandby ? db.staleReads() : db.reads())
+                                .list(holders)
+                                .anyMatch(row -> address.equals(row.getString("address")));
                     }
                 },
                 Thread::startVirtualThread);

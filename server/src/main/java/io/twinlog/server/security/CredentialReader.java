@@ -321,6 +321,7 @@ public final class CredentialReader {
         if (beingRead.lateChanges == lateChanges) {
             credentials.replace(rows.accepted(), rows.whySomeAreLeftOut());
             completeAt = Math.max(completeAt, beingRead.provedAt);
+            safeThrough = beingRead.applied;
         }
     }
 

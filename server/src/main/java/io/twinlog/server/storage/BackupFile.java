@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,12 +21,14 @@ import java.util.function.LongConsumer;
 
 /**
  * A backup: a line that names the format and the feature level, then each part of a checkpoint of the table store after its length. Every
- * part carries a checksum, its number and the count of all, so nothing can be changed, moved or cut off unseen.
+ * part carries a checksum, its number and the count of all, so nothing can be changed, moved or cut off unseen. A {@link PairingMark}
+ * may follow.
  */
 public final class BackupFile {
     /** An empty file in a checkpoint that may still hold dropped values. */
     static final String UNREDACTED = "UNREDACTED";
 
+    private static final String NAME = "twinlog-backup ";
     private static final long WORK_BYTES = 64 << 20;
     private static final int MAX_PART_BYTES = 2 * CheckpointPart.CONTENT_BYTES;
 
@@ -43,7 +46,7 @@ public final class BackupFile {
         if (level < FeatureLevel.RELEASE_0_6) {
             return plainFirstLine(level);
         }
-        String line = "twinlog-backup 3, feature level " + level;
+        String line = NAME + "3, feature level " + level;
         int checksum = LoggedCommit.checksum(line.getBytes(StandardCharsets.US_ASCII), 0, line.length());
         return line + ", checksum " + HexFormat.of().toHexDigits(checksum) + "\n";
     }
@@ -56,7 +59,7 @@ public final class BackupFile {
     }
 
     private static String plainFirstLine(int level) {
-        return level == FeatureLevel.LOWEST ? "twinlog-backup 1\n" : "twinlog-backup 2, feature level " + level + "\n";
+        return level == FeatureLevel.LOWEST ? NAME + "1\n" : NAME + "2, feature level " + level + "\n";
     }
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
@@ -155,6 +158,13 @@ public final class BackupFile {
         return level;
     }
 
+    /** By its first bytes alone. */
+    static boolean isOne(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return new String(in.readNBytes(NAME.length()), StandardCharsets.US_ASCII).equals(NAME);
+        }
+    }
+
     /** Reads all of it, and throws if it is damaged or cut short. */
     public static void check(Path file) throws IOException {
         PartSequence sequence = new PartSequence();
@@ -201,7 +211,7 @@ public final class BackupFile {
         }
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             FirstLine first = readFirstLine(file, in);
-            long size = Files.size(file);
+            long size = PairingMark.startIn(file, Files.size(file));
             for (long position = first.text.length(); position < size; progress.accept(position)) {
                 int length = in.readInt();
                 if (length <= 0 || length > MAX_PART_BYTES) {

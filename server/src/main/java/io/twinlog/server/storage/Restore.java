@@ -64,9 +64,12 @@ public final class Restore {
                         + " and the commits up to this point may be of different histories. Restore it by itself,"
                         + " or take it out of the folder");
             }
-            PairedTables paired = new PairedTables(restored);
+            PairedTables paired = new PairedTables(new RedoneRows(restored));
             lastEpoch = new BackupTables(restored).redo(source);
             paired.check(epochAbove);
+            if (epochAbove == 0 && PairingMark.isOn(source.fullBackup())) {
+                throw PairedTables.refusal(0);
+            }
             // No seat can be better than the backup, so each is a witness. The disputes name the old seats.
             restored.write(
                     List.of(Provenance.setOrigin(UUID.randomUUID().toString()).delete(Disputes.KEY)), true);
@@ -91,7 +94,7 @@ public final class Restore {
             if (folder.restoring()) {
                 throw new IOException("a restore into " + data + " did not finish: run that again");
             }
-            List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES, acceptsDisputed);
+            List<String> notes = Salvage.bringBackNewest(data, MEMORY_BYTES, acceptsDisputed, epochAbove);
             if (acceptsDisputed) {
                 try (Database tables = open(data, StoreKind.TABLES)) {
                     tables.write(

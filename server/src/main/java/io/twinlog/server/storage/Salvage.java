@@ -44,7 +44,8 @@ final class Salvage implements AutoCloseable {
     }
 
     /** Makes the best pair current, and marks all other files as never to be deleted. Returns notes for the operator. */
-    static List<String> bringBackNewest(Path data, long memoryBytes, boolean acceptsDisputed) throws IOException {
+    static List<String> bringBackNewest(Path data, long memoryBytes, boolean acceptsDisputed, long epochAbove)
+            throws IOException {
         Salvage salvage = new Salvage(data, memoryBytes);
         Pair best;
         Path bestLog;
@@ -60,6 +61,9 @@ final class Salvage implements AutoCloseable {
             if (!acceptsDisputed) {
                 checkIsUndisputed(best);
             }
+            PairedTables paired = new PairedTables(best.tables().rows());
+            paired.addUnapplied(best.log().rows(), best.applied(), best.reach());
+            paired.check(epochAbove);
             bestLog = best.logWhole() ? best.log().path() : salvage.copyReadableLog(best);
         }
         if (!best.tables().whole()) {

@@ -4,6 +4,7 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
+import io.twinlog.transactions.site.Holder;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.AuditNote;
@@ -61,6 +62,8 @@ public final class SiteOperations implements Operation {
             workspace.schema().write(result);
         } else if (request instanceof SiteRequest.ReadRows read) {
             SiteTables.readRows(workspace, read.cursor()).write(result);
+        } else if (request instanceof SiteRequest.ReadHolders) {
+            result.writeList(CredentialHolders.listIn(workspace), Holder::write);
         } else {
             SiteRecord record = request.writes() ? write(workspace.withLocks()) : recordIn(workspace, false);
             SiteView.write(
@@ -84,14 +87,24 @@ public final class SiteOperations implements Operation {
                         : record;
             case SiteRequest.Promote promote ->
                 record.phase() == Phase.PRIMARY ? record : promote(record, promote, epoch);
+            case SiteRequest.Unpair _ -> unpair(record);
+            case SiteRequest.AskStandby _ ->
+                record.phase() == Phase.PRIMARY && record.otherId() != 0
+                        ? record.with(record.revocations().askedAgain())
+                        : record;
+            case SiteRequest.Answer answer ->
+                record.with(record.revocations().answered(answer.question(), answer.silentNodes()));
+            case SiteRequest.ForgetHolders forget -> forget(workspace, record, forget.holders());
             default -> throw new IllegalStateException(request + " writes nothing");
         };
         if (next.serial() != record.serial()) {
             workspace.overwrite(TableRef.SITE, SiteRecord.key(), next.encode());
             workspace.note(
-                    request instanceof SiteRequest.Follow follow
-                            ? follow.notes()
-                            : List.of(noter.apply(request.words())));
+                    switch (request) {
+                        case SiteRequest.Follow follow -> follow.notes();
+                        case SiteRequest.AskStandby _, SiteRequest.Answer _ -> List.of();
+                        default -> List.of(noter.apply(request.words()));
+                    });
         }
         return next;
     }
@@ -106,8 +119,30 @@ public final class SiteOperations implements Operation {
     private static SiteRecord pair(SiteRecord record, SiteRequest.Pair pair) {
         if (record.phase() != Phase.PRIMARY) {
             throw ErrorCode.BAD_REQUEST.failure("only a primary can have a standby");
+        } else if (record.otherId() != 0 && record.otherId() != pair.standbyId()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    ("the primary is paired with the site %016x, which would keep its tokens and get no revocation."
+                                    + " Once that is stopped for good, run at the primary: twinlog standby forget")
+                            .formatted(record.otherId()));
         }
         return record.pairedWith(pair.standbyId(), pair.standbyEpoch(), record.sharedId());
+    }
+
+    private static SiteRecord unpair(SiteRecord record) {
+        if (record.phase() != Phase.PRIMARY) {
+            throw ErrorCode.BAD_REQUEST.failure("only a primary can forget the other site");
+        }
+        return record.otherId() == 0 ? record : record.unpaired();
+    }
+
+    /** The record stays as it is, so that the link goes on. */
+    private SiteRecord forget(LockingWorkspace workspace, SiteRecord record, List<Holder> holders) {
+        for (Holder holder : holders) {
+            byte[] key = CredentialHolders.key(record.siteId(), holder.name(), holder.address());
+            CredentialHolders.set(key, false).run(workspace, new ByteSink());
+        }
+        workspace.note(List.of(noter.apply(request.words())));
+        return record;
     }
 
     /** The primary's tables come with their own IDs, which this site may have used. So it resets even if it is a standby already. */
@@ -129,6 +164,10 @@ public final class SiteOperations implements Operation {
                 || !Generations.isStandby(Math.max(next.epoch(), workspace.state.epoch()))
                 || Generations.of(next.epoch()) > Generations.LAST) {
             throw ErrorCode.BAD_REQUEST.failure("a link cannot promote a site");
+        }
+        if (next.progress().currentAtMillis() != record.progress().currentAtMillis()
+                && next.epoch() == record.epoch()) {
+            SiteTables.endOwnHold(workspace);
         }
         SiteTables.repeat(workspace, follow.rows(), follow.change());
         return next;

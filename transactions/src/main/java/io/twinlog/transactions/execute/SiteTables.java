@@ -12,6 +12,8 @@ import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.protocol.Table;
 import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.TableRows;
+import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.CredentialHold;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.TableRef;
@@ -96,6 +98,18 @@ public final class SiteTables {
         List<Integer> all = schema.tables().stream().map(Table::id).toList();
         TableRef.allOf(schema).forEach(table -> workspace.lockTable(table, true));
         change(workspace, new SchemaChange.Edit(new SchemaEdit(0, 0, schema.nextId(), all, List.of()), ""));
+    }
+
+    /** For a standby that has caught up, and so has every revocation that its disks may have lost. */
+    static void endOwnHold(LockingWorkspace workspace) {
+        workspace.schema().find(CredentialChanges.TABLE).map(TableRef::of).ifPresent(table -> {
+            List<byte[]> holds = new ArrayList<>();
+            KeyRange range = KeyRange.ordered(
+                    CredentialHold.key(CredentialHold.OF_STANDBY + "-"),
+                    CredentialHold.key(CredentialHold.OF_STANDBY + "."));
+            workspace.scan(table, range, Limits.SCAN_ROWS, true, row -> holds.add(row.key()));
+            holds.forEach(key -> workspace.repeat(table, key, null));
+        });
     }
 
     /** A first copy can bring rows of tables that are gone or still to come, and those are left out. */

@@ -9,6 +9,7 @@ import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteRecord;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a {@link Command.Site}. The result is a {@link SiteView}, unless a request says otherwise. */
@@ -21,6 +22,11 @@ public sealed interface SiteRequest {
     int FOLLOW = 5;
     int FENCE = 6;
     int PROMOTE = 7;
+    int UNPAIR = 8;
+    int ASK_STANDBY = 9;
+    int ANSWER = 10;
+    int READ_HOLDERS = 11;
+    int FORGET_HOLDERS = 12;
 
     record Look() implements SiteRequest {}
 
@@ -58,18 +64,40 @@ public sealed interface SiteRequest {
      */
     record Promote(boolean isForced, long epochAbove, long givenMillis) implements SiteRequest {}
 
+    /** The operator's word to a primary that the other site no longer runs. */
+    record Unpair() implements SiteRequest {}
+
+    /** Asks the link whether the other site obeys the credentials as they are now. It writes nothing if there is no other site. */
+    record AskStandby() implements SiteRequest {}
+
+    /** @param silentNodes empty if every node of the other site does */
+    record Answer(long question, String silentNodes) implements SiteRequest {}
+
+    /** The result is a list of {@link Holder}. A standby serves no ordinary read that is sure to be current. */
+    record ReadHolders() implements SiteRequest {}
+
+    record ForgetHolders(List<Holder> holders) implements SiteRequest {}
+
     default boolean writes() {
-        return !(this instanceof Look || this instanceof ReadSchema || this instanceof ReadRows);
+        return !(this instanceof Look
+                || this instanceof ReadSchema
+                || this instanceof ReadRows
+                || this instanceof ReadHolders);
     }
 
     default AuditWords words() {
         return switch (this) {
-            case Look _, ReadSchema _, ReadRows _ -> new AuditWords("read site", "");
+            case Look _, ReadSchema _, ReadRows _, ReadHolders _ -> new AuditWords("read site", "");
             case Pair pair -> new AuditWords("add standby", "%016x".formatted(pair.standbyId));
             case Enlist enlist -> new AuditWords("start standby", "of %016x".formatted(enlist.primaryId));
             case Follow _ -> new AuditWords("follow primary", "");
             case Fence _ -> new AuditWords("fence site", "");
             case Promote promote -> new AuditWords("promote site", promote.isForced ? "forced" : "");
+            case Unpair _ -> new AuditWords("forget standby", "");
+            case AskStandby _, Answer _ -> new AuditWords("await standby", "");
+            case ForgetHolders forget ->
+                new AuditWords(
+                        "forget node", forget.holders.stream().map(Holder::name).collect(Collectors.joining(", ")));
         };
     }
 
@@ -96,6 +124,12 @@ public sealed interface SiteRequest {
                         .writeBoolean(promote.isForced)
                         .writeVarLong(promote.epochAbove)
                         .writeLong(promote.givenMillis);
+            case Unpair _ -> out.writeByte(UNPAIR);
+            case AskStandby _ -> out.writeByte(ASK_STANDBY);
+            case Answer answer ->
+                out.writeByte(ANSWER).writeVarLong(answer.question).writeString(answer.silentNodes);
+            case ReadHolders _ -> out.writeByte(READ_HOLDERS);
+            case ForgetHolders forget -> out.writeByte(FORGET_HOLDERS).writeList(forget.holders, Holder::write);
         }
         return out.toByteArray();
     }
@@ -117,6 +151,11 @@ public sealed interface SiteRequest {
                         in.readList(AuditNote::read));
             case FENCE -> new Fence();
             case PROMOTE -> new Promote(in.readBoolean(), in.readVarLong(), in.readLong());
+            case UNPAIR -> new Unpair();
+            case ASK_STANDBY -> new AskStandby();
+            case ANSWER -> new Answer(in.readVarLong(), in.readString());
+            case READ_HOLDERS -> new ReadHolders();
+            case FORGET_HOLDERS -> new ForgetHolders(in.readList(Holder::read));
             default -> throw new MalformedException("no request to a site has the kind " + kind);
         };
     }

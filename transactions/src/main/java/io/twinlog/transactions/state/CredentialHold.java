@@ -14,7 +14,14 @@ public final class CredentialHold {
     /** Begins the row's name. */
     public static final char MARK = '/';
 
+    /** With a dash, it begins the occasion of a hold that the link ends, since a standby can take no confirmation. */
+    public static final String OF_STANDBY = "standby";
+
     private CredentialHold() {}
+
+    public static byte[] key(String occasion) {
+        return Keys.encode(List.of(Value.of(MARK + occasion)));
+    }
 
     /**
      * Returns false if there is no table of credentials.
@@ -26,10 +33,9 @@ public final class CredentialHold {
         if (table == null) {
             return false;
         }
-        byte[] key = Keys.encode(List.of(Value.of(MARK + occasion)));
         byte[] value =
                 new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
-        batch.put(DiskKeys.row(table.id(), key), value);
+        batch.put(DiskKeys.row(table.id(), key(occasion)), value);
         return true;
     }
 }

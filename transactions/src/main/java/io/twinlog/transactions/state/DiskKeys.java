@@ -26,6 +26,14 @@ public final class DiskKeys {
         return new ByteSink(18).writeByte(StoreKeys.ENGINE).writeByte(kind);
     }
 
+    public static byte[] outboxStart() {
+        return state(OUTBOX).toByteArray();
+    }
+
+    public static byte[] outboxEnd() {
+        return state((byte) (OUTBOX + 1)).toByteArray();
+    }
+
     public static byte[] row(int tableId, byte[] key) {
         return beginRow(new ByteSink(ROW_PREFIX + key.length), tableId)
                 .writeRaw(key)

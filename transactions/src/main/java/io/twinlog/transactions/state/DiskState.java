@@ -403,11 +403,11 @@ public final class DiskState implements DiskMachine {
         // A client may hold a version of the history that was given up.
         changeLog = changeLog.erase(effects);
         formers = formers.inEra(number, effects);
-        // A standby gets any lost revocation from its primary again, and could not take a confirmation.
+        // A standby gets any lost revocation from its primary again.
         boolean follows = site != null
                 && Generations.isStandby(number)
                 && !site.progress().isNone();
-        if (!follows && CredentialHold.put(before, "era-" + number, effects)) {
+        if (CredentialHold.put(before, (follows ? CredentialHold.OF_STANDBY : "era") + "-" + number, effects)) {
             // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
             settledThrough = diskIndexOf(index);
             writeHead(effects);

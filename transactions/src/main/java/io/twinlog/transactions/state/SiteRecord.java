@@ -3,6 +3,9 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Generations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public record SiteRecord(
         long otherEpoch,
         SiteProgress progress,
         Branch branch,
+        RevocationWait revocations,
         String problem) {
     /** The ordinals are stored. */
     public enum Phase {
@@ -56,7 +60,18 @@ public record SiteRecord(
     public static SiteRecord inEffect(@Nullable SiteRecord stored, long siteId, long epoch) {
         SiteRecord own = stored != null && stored.siteId == siteId
                 ? stored
-                : new SiteRecord(siteId, 0, Phase.PRIMARY, 0, siteId, 0, 0, SiteProgress.NONE, Branch.NONE, "");
+                : new SiteRecord(
+                        siteId,
+                        0,
+                        Phase.PRIMARY,
+                        0,
+                        siteId,
+                        0,
+                        0,
+                        SiteProgress.NONE,
+                        Branch.NONE,
+                        RevocationWait.NONE,
+                        "");
         // Disks that went back may have lost the record of their fence.
         return own.phase == Phase.PRIMARY && Generations.isStandby(epoch) && own.epoch <= epoch
                 ? own.turning(Phase.FENCED, own.epoch, SiteProgress.NONE)
@@ -67,23 +82,69 @@ public record SiteRecord(
     public SiteRecord turning(Phase next, long fromEpoch, SiteProgress kept) {
         boolean takesOver = phase == Phase.FOLLOWING && next == Phase.PRIMARY;
         Branch latest = takesOver ? new Branch(otherId, progress.position(), fromEpoch) : branch;
-        return new SiteRecord(siteId, serial + 1, next, fromEpoch, sharedId, otherId, otherEpoch, kept, latest, "");
+        return new SiteRecord(
+                siteId, serial + 1, next, fromEpoch, sharedId, otherId, otherEpoch, kept, latest, revocations, "");
     }
 
     public SiteRecord withProblem(String why) {
-        return new SiteRecord(siteId, serial + 1, phase, epoch, sharedId, otherId, otherEpoch, progress, branch, why);
+        return new SiteRecord(
+                siteId, serial + 1, phase, epoch, sharedId, otherId, otherEpoch, progress, branch, revocations, why);
+    }
+
+    public SiteRecord with(RevocationWait wait) {
+        return wait.equals(revocations)
+                ? this
+                : new SiteRecord(
+                        siteId,
+                        serial + 1,
+                        phase,
+                        epoch,
+                        sharedId,
+                        otherId,
+                        otherEpoch,
+                        progress,
+                        branch,
+                        wait,
+                        problem);
+    }
+
+    /** Whether the cluster has ever been one of two sites. */
+    public boolean wasEverPaired() {
+        return otherId != 0 || otherEpoch != 0 || branch.otherId() != 0;
+    }
+
+    /** It keeps the other's epoch, to stay above it, and its progress, by which watches resume. */
+    public SiteRecord unpaired() {
+        return new SiteRecord(
+                siteId, serial + 1, phase, epoch, sharedId, 0, otherEpoch, progress, branch, revocations, "");
     }
 
     /** It keeps no progress in the commits of a third site. */
     public SiteRecord pairedWith(long other, long itsEpoch, long shared) {
         SiteProgress kept = other == otherId ? progress : SiteProgress.NONE;
-        return new SiteRecord(siteId, serial + 1, phase, epoch, shared, other, itsEpoch, kept, branch, "");
+        return new SiteRecord(siteId, serial + 1, phase, epoch, shared, other, itsEpoch, kept, branch, revocations, "");
     }
 
     public byte[] encode() {
         ByteSink out = new ByteSink().writeLong(siteId).writeVarLong(serial).writeByte(phase.ordinal());
         out.writeVarLong(epoch).writeLong(sharedId).writeLong(otherId).writeVarLong(otherEpoch);
-        return branch.write(progress.write(out)).writeString(problem).toByteArray();
+        return revocations
+                .write(branch.write(progress.write(out)))
+                .writeString(problem)
+                .toByteArray();
+    }
+
+    /** Those that an entry of the disk log stores, or a row of the outbox. */
+    public static List<SiteRecord> writtenBy(byte[] command) {
+        List<SiteRecord> records = new ArrayList<>();
+        for (DiskCommand.Commit commit : DiskCommand.decode(command).commits()) {
+            for (Writes writes = new Writes(new ByteSource(commit.writes())); writes.next(); ) {
+                if (writes.tableId() == TableRef.SITE.id()) {
+                    records.add(decode(Objects.requireNonNull(writes.value())));
+                }
+            }
+        }
+        return records;
     }
 
     public static SiteRecord decode(byte[] encoded) {
@@ -98,6 +159,7 @@ public record SiteRecord(
                 in.readVarLong(),
                 SiteProgress.read(in),
                 Branch.read(in),
+                RevocationWait.read(in),
                 in.readString());
     }
 }

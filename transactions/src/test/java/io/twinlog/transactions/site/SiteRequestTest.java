@@ -11,6 +11,7 @@ import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.Branch;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.LastWrites;
+import io.twinlog.transactions.state.RevocationWait;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
@@ -55,6 +56,7 @@ class SiteRequestTest {
                 number(),
                 progress,
                 new Branch(random.nextLong(), progress.position(), number()),
+                new RevocationWait(number(), number(), "n1"),
                 "why");
     }
 
@@ -74,6 +76,11 @@ class SiteRequestTest {
                         change,
                         List.of(new AuditNote(number(), "n1", "root", "", "drop table", "t", "", 1))),
                 new SiteRequest.Fence(),
+                new SiteRequest.Unpair(),
+                new SiteRequest.AskStandby(),
+                new SiteRequest.Answer(number(), "n1"),
+                new SiteRequest.ReadHolders(),
+                new SiteRequest.ForgetHolders(List.of(new Holder("r1", "db1:7400"))),
                 new SiteRequest.Promote(random.nextBoolean(), number(), random.nextLong()));
         return all.get(random.nextInt(all.size()));
     }

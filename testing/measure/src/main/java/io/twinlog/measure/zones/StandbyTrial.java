@@ -11,7 +11,7 @@ import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ColumnType;
-import io.twinlog.server.admin.Operator;
+import io.twinlog.server.admin.SiteNodes;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
@@ -50,7 +50,7 @@ public final class StandbyTrial {
             Site site = new Site(standby);
             var _ = Sites.start(site, new Site(far), false).join();
             long beganNanos = System.nanoTime();
-            var _ = new Link(site, new Site(far), Operator::keepChangesAfter, trial.progress).run();
+            var _ = new Link(site, new Site(far), new SiteNodes(), trial.progress).run();
             trial.noteMillis(
                     "copyMs",
                     beganNanos,

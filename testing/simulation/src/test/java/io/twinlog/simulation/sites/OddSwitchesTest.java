@@ -5,6 +5,7 @@ import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
@@ -148,6 +149,7 @@ class OddSwitchesTest {
     void anOldPrimaryIsFencedAlthoughItsSuccessorHasAnotherStandby() {
         Version extra = forceWestUnheard();
         try (SimulatedCluster third = west.startSite("t")) {
+            pair.await(pair.site(west).forgetOther());
             pair.await(Sites.start(pair.site(third), pair.site(west), false));
 
             pair.startLink();
@@ -188,6 +190,25 @@ class OddSwitchesTest {
         pair.awaitPhase(east, Phase.FENCED);
         assertThat(force(west).version()).isGreaterThan(last);
         assertThat(pair.staleCount(pair.at(west), DISK, "a")).isEqualTo(1);
+    }
+
+    @Test
+    void soIsOneWhoseDisksAreFromBeforeThePairing() {
+        List<Runnable> copies = east.nodes().stream().map(OldCopies::take).toList();
+        forceWestUnheard();
+
+        east.nodes().forEach(SimulatedNode::kill);
+        copies.forEach(Runnable::run);
+        east.nodes().forEach(OldCopies::startRestored);
+        pair.startLink();
+
+        pair.awaitPhase(east, Phase.FENCED);
+        east.await(
+                "it has reset",
+                () -> Generations.isStandby(east.awaitLeader().node().engine().epoch()));
+        pair.await(Sites.start(pair.site(east), pair.site(west), true));
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        pair.awaitSameTables();
     }
 
     @Test

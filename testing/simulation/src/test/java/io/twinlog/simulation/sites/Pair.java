@@ -16,11 +16,11 @@ import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.standby.Link;
+import io.twinlog.standby.Nodes;
 import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
 import io.twinlog.transactions.execute.SiteTables;
 import io.twinlog.transactions.site.SiteView;
-import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -107,13 +107,8 @@ final class Pair implements AutoCloseable {
         SimulatedClient process = east.newProcess();
         Twinlog toEast = Twinlog.options(east.firstAddresses()).connect(process);
         Twinlog toWest = Twinlog.options(west.firstAddresses()).connect(process);
-        Link.Retention retention = (db, version) -> {
-            (db.equals(toEast) ? east : west).findLeader().ifPresent(leader -> {
-                var _ = leader.node().engine().reportBackup(new BackupProgress(version, 0, 0));
-            });
-            return CompletableFuture.completedFuture(true);
-        };
-        links.add(new Link(new Site(toEast), new Site(toWest), retention, news::add).run());
+        Nodes nodes = new SimulatedNodes(db -> db.siteId() == toEast.siteId() ? east : west);
+        links.add(new Link(new Site(toEast), new Site(toWest), nodes, news::add).run());
         return process;
     }
 

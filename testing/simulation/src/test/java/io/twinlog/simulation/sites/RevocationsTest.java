@@ -1,0 +1,170 @@
+package io.twinlog.simulation.sites;
+
+import static io.twinlog.simulation.sites.Pair.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.client.Scan;
+import io.twinlog.client.TableBuilder;
+import io.twinlog.protocol.Version;
+import io.twinlog.simulation.OldCopies;
+import io.twinlog.simulation.SimulatedClient;
+import io.twinlog.simulation.SimulatedCluster;
+import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.standby.Sites;
+import io.twinlog.standby.StandbyConfirmation;
+import io.twinlog.transactions.execute.CredentialHolders;
+import io.twinlog.transactions.site.Holder;
+import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.CredentialHold;
+import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A change of the credentials counts as done only once no other site can take the old ones. */
+class RevocationsTest {
+    private static final String CREDENTIALS = CredentialChanges.TABLE;
+    private static final String NO_LINK = "See that the link runs";
+
+    private final Pair pair = new Pair(1);
+    private final SimulatedCluster east = pair.east;
+    private final SimulatedCluster west = pair.west;
+    private long changes;
+
+    @BeforeEach
+    void createTable() {
+        pair.await(pair.at(east)
+                .tables()
+                .createAsync(
+                        Pair.definition(TableBuilder.diskTable(CREDENTIALS)).build()));
+    }
+
+    @AfterEach
+    void close() {
+        pair.close();
+    }
+
+    private Version change(SimulatedCluster primary) {
+        return pair.await(put(pair.at(primary), CREDENTIALS, "app", ++changes)).version();
+    }
+
+    private String obstacleTo(Version change, SimulatedCluster asked) {
+        return pair.await(StandbyConfirmation.await(pair.site(asked), change, Duration.ofSeconds(9)));
+    }
+
+    private String obstacleAt(SimulatedCluster primary) {
+        return obstacleTo(change(primary), primary);
+    }
+
+    @Test
+    void aClusterWithNoOtherSiteWaitsForNothingAndStoresNothing() {
+        assertThat(obstacleAt(east)).isEmpty();
+        assertThat(pair.recordOf(east).serial()).isZero();
+    }
+
+    @Test
+    void itWaitsForTheLinkInEitherDirection() {
+        SimulatedClient link = pair.follow();
+        for (SimulatedCluster primary : List.of(east, west)) {
+            link.task().kill();
+            assertThat(obstacleAt(primary)).contains(NO_LINK, "standby forget");
+
+            link = pair.startLink();
+            assertThat(obstacleAt(primary)).isEmpty();
+            SimulatedCluster standby = pair.otherThan(primary);
+            assertThat(pair.staleCount(pair.at(standby), CREDENTIALS, "app")).isEqualTo(changes);
+
+            pair.switchTo(standby);
+            assertThat(obstacleAt(standby)).isEmpty();
+        }
+    }
+
+    @Test
+    void itNamesASeatOfTheStandbyThatDoesNotAnswer() {
+        pair.follow();
+        SimulatedNode absent = west.nodesExcept(List.of(west.awaitLeader())).getFirst();
+        absent.pause();
+        assertThat(obstacleAt(east)).contains("no word from " + absent.name());
+
+        absent.resume();
+        assertThat(obstacleAt(east)).isEmpty();
+    }
+
+    @Test
+    void aDeadReplicaOfTheStandbyCanBeForgottenThere() {
+        pair.await(pair.at(east).tables().createAsync(CredentialHolders.TABLE));
+        pair.follow();
+        SimulatedNode replica = west.addReplica();
+        replica.start();
+        west.awaitReady(List.of(replica));
+        west.await("it is recorded", () -> replica.node().holderRecord().keep());
+        replica.kill();
+        assertThat(obstacleAt(east)).contains("no word from " + replica.name());
+
+        List<Holder> holders = pair.await(pair.site(west).holders());
+        assertThat(holders)
+                .containsExactly(new Holder(replica.name(), replica.seat().address()));
+        pair.await(pair.site(west).forget(holders));
+
+        assertThat(obstacleAt(east)).isEmpty();
+    }
+
+    @Test
+    void itWaitsForAFencedSiteThatCannotFollowUntilThatIsForgotten() {
+        pair.follow().task().kill();
+        change(east);
+        pair.await(pair.site(west).promote(true, 0));
+        pair.startLink();
+        east.await("it cannot follow", () -> !pair.recordOf(east).problem().isEmpty());
+        assertThat(obstacleAt(west)).contains("may still take the old credentials");
+
+        pair.await(pair.site(west).forgetOther());
+        assertThat(obstacleAt(west)).isEmpty();
+
+        pair.await(Sites.start(pair.site(east), pair.site(west), true));
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        assertThat(obstacleAt(west)).isEmpty();
+        pair.awaitSameTables();
+    }
+
+    @Test
+    void aChangeThatAForcedSwitchHasLostIsNotConfirmed() {
+        pair.follow().task().kill();
+        Version lost = change(east);
+        pair.await(pair.site(west).promote(true, 0));
+        pair.await(pair.site(west).forgetOther());
+
+        assertThat(obstacleTo(lost, west)).contains("changed their roles");
+    }
+
+    @Test
+    void noStandbyIsReplacedUntilItIsForgotten() {
+        pair.follow();
+        try (SimulatedCluster third = west.startSite("t")) {
+            assertThatThrownBy(() -> pair.await(Sites.start(pair.site(third), pair.site(east), false)))
+                    .hasMessageContaining("standby forget");
+        }
+    }
+
+    @Test
+    void aStandbyWhoseDisksWentBackHoldsItsCredentialsUntilItHasCaughtUp() {
+        SimulatedClient link = pair.follow();
+        List<Runnable> copies = west.nodes().stream().map(OldCopies::take).toList();
+        assertThat(obstacleAt(east)).isEmpty();
+        link.task().kill();
+
+        west.nodes().forEach(SimulatedNode::kill);
+        copies.forEach(Runnable::run);
+        west.nodes().forEach(OldCopies::startRestored);
+        west.awaitReady(west.nodes());
+
+        assertThat(pair.await(pair.at(west).staleReads().scanAsync(Scan.of(CREDENTIALS)))
+                        .rows())
+                .anyMatch(row -> row.getString("id").charAt(0) == CredentialHold.MARK);
+        pair.startLink();
+        pair.awaitSameTables();
+    }
+}
