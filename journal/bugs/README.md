@@ -453,13 +453,14 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A backup from before a standby restores below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Partly fixed |
-| [A revocation does not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Open |
 | [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
+| [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |
+| [A revocation did not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Fixed |
 | [A standby without credentials showed every row](a-standby-without-credentials-showed-every-row.md) | Fixed |
 | [After a forced return, the other site's commits could not be exported](a-forced-return-hid-the-extra-commits.md) | Fixed |
+| [An operator's epoch made two primaries](an-operators-epoch-made-two-primaries.md) | Fixed |
 | [The link left a replaced primary unfenced](a-replaced-primary-was-not-fenced.md) | Fixed |
 
 ## The Java client
