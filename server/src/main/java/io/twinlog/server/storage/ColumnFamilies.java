@@ -110,7 +110,12 @@ final class ColumnFamilies implements AutoCloseable {
                         .setIterateLowerBound(from)
                         .setIterateUpperBound(to);
                 RocksIterator cursor = rocks.newIterator(usual, how)) {
-            cursor.seekToLast();
+            // A seek from the end also reads the rows before an empty span, and damage there must not prevent the
+            // opening.
+            cursor.seek(span.from);
+            if (cursor.isValid()) {
+                cursor.seekToLast();
+            }
             cursor.status();
             return cursor.isValid() ? new Span(Keys.successor(cursor.key()), span.to) : span;
         }

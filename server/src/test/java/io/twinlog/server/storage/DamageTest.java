@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Store;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -260,6 +262,30 @@ class DamageTest {
             WriteBatch batch = new WriteBatch();
             IntStream.range(1000, 9000).forEach(i -> batch.put(bytes("row" + i), bytes("value" + i)));
             tables.write(batch, true);
+        }
+    }
+
+    /** Tables that do not open cost their disk its vote at once, though the others may need it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void tablesOpenWhicheverRowIsDamaged(int damaged) throws IOException {
+        Random random = new Random(1);
+        byte[][] values = new byte[3][100_000];
+        try (DrivenStore tables = new DrivenStore(data, StoreKind.TABLES)) {
+            tables.store.keepPassingRowsApart();
+            WriteBatch batch = new WriteBatch().put(new byte[] {StoreKeys.ENGINE, 's'}, new byte[100_000]);
+            for (byte row = 0; row < values.length; row++) {
+                random.nextBytes(values[row]);
+                batch.put(new byte[] {StoreKeys.ROWS, row}, values[row]);
+            }
+            tables.write(batch, true);
+        }
+        Path file = file(StoreKind.TABLES, ".sst");
+        flip(file, Files.readString(file, ISO_8859_1).indexOf(new String(values[damaged], 50_000, 16, ISO_8859_1)));
+
+        try (Database tables = Database.open(file.getParent(), StoreKind.TABLES, 16 << 20)) {
+            assertThatThrownBy(() -> tables.get(List.of(new byte[] {StoreKeys.ROWS, (byte) damaged}), Long.MAX_VALUE))
+                    .isInstanceOf(DamageException.class);
         }
     }
 
