@@ -5,6 +5,6 @@
 - **Cause.** `ColumnFamilies` looks for the last key of the change log in the usual family. It sought from the end. When there is no such key, that reads the last block of rows in each file.
 - **Fix.** It first seeks from the start, which the files' indexes answer, and goes to the end only if there is a key.
 - **Cost.** One more seek at each opening.
-- **Test.** `DamageTest.tablesOpenWhicheverRowIsDamaged` failed for the last row.
+- **Test.** `DamageTest.tablesOpenWhicheverRowIsDamaged` failed for the last row. On real processes, with the copy held up for 12 s, the cluster stopped in two runs of two before the fix, and came back in the one run after it.
 
 [Damage in a block that the opening does need](a-bad-block-that-the-opening-needs-costs-a-vote.md) has the same effect, and is open.

@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.ports.Coverage;
@@ -106,6 +107,25 @@ class FailingDisksTest {
                 60 * SECOND);
         all.expectAgreement(all.nodes);
         assertThat(leader.cluster.status().epoch()).isOne();
+    }
+
+    @Test
+    @KnownBug(journal = "a-bad-block-that-the-opening-needs-costs-a-vote", failsWith = "the votes given up")
+    void tablesThatCannotBeOpenedCostNoVoteDuringARebuild() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode replaced = all.followers().getFirst();
+        ToyNode damaged = all.followers().getLast();
+        replaced.kill();
+        List.of(replaced.logDisk, replaced.tableDisk).forEach(Disk::wipe);
+
+        damaged.tableDisk.corrupt();
+        all.world.runFor(5 * SECOND);
+
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP))
+                .as("the votes given up")
+                .isZero();
+        replaced.start();
+        all.expectAgreement(all.nodes);
     }
 
     @Test
