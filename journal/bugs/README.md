@@ -8,6 +8,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | A limit |
+| [A bad block that the opening needs costs a vote that the others need](a-bad-block-that-the-opening-needs-costs-a-vote.md) | Open |
 | [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
 | [A failover under a crowd is slow on starved nodes](z4-a-failover-on-starved-nodes-is-slow.md) | Partly fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | An assumption |
@@ -17,6 +18,7 @@ A bug that touches several parts stands under one of them.
 | [Links that clients overfill keep no lock manager](overfull-links-keep-no-lock-manager.md) | Open |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
+| [A bad block with the last rows kept the tables from opening](opening-the-tables-reads-their-last-row.md) | Fixed |
 | [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Fixed |
 | [A cluster whose disks were mostly blank named no way out](a-blank-majority-names-no-command.md) | Fixed |
 | [A copy gave a wrong row a majority](a-copy-gives-a-wrong-row-a-majority.md) | Fixed |
