@@ -50,7 +50,7 @@ A **site** is a whole cluster. Two sites are paired, and a stateless process, th
 **The first switch under a real broker closed all 200 devices.** The simulator's registry had kept its own, and the watches' gaps had looked harmless, since a mirror just lists its table again. But a broker that cannot tell what its users lost during a gap closes everybody.
 So the standby now notes the last change of each table (`LastWrites`). A watcher that has got past that has missed nothing. After a planned switch it goes on with no gap. After a forced one it gets a gap that ends at the new epoch's start, and brokers then check only the present rows.
 
-That needed two more things. A fenced site ends its watches without a reset, so that they keep a version of the old primary. And it refuses disk commits for 250 ms before its reset, or a busy table's last change would reach the standby but not its watchers.
+That needed two more things. A fenced site ends its watches without a reset, so that they keep a version of the old primary. And it refuses disk commits before its reset, until [all are settled](bugs/a-slow-disk-gave-a-gap-at-a-planned-switch.md) and 250 ms more, or a busy table's last change would reach the standby but not its watchers.
 
 **The agent's restart after a switch closed its devices too**, when their tickets were older than the standby. Agents now renew all tickets in half a minute after a switch.
 

@@ -37,6 +37,11 @@ public interface DiskMachine {
         return 0;
     }
 
+    /** Whether a reset now would move commits, so that no watcher could get them under their own versions. */
+    default boolean hasUnsettledCommits() {
+        return false;
+    }
+
     /** See {@link io.twinlog.cluster.messages.Epoch#sharedId}. */
     default long sharedId(long clusterId) {
         return 0;

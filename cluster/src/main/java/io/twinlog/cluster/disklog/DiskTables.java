@@ -236,6 +236,10 @@ public final class DiskTables {
         return machine.lowestEpoch(header.clusterId());
     }
 
+    public boolean hasUnsettledCommits() {
+        return machine.hasUnsettledCommits();
+    }
+
     public long sharedId() {
         return machine.sharedId(header.clusterId());
     }

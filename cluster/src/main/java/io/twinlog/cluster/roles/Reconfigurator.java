@@ -40,9 +40,6 @@ final class Reconfigurator {
     private static final Logger LOG = NodeLog.of(Reconfigurator.class);
     private static final String NEW_ROLE = "the site's role changed";
 
-    /** A primary that is being fenced takes no disk commits for this long, so that its watchers get the last ones. */
-    private static final Duration DRAIN = Duration.ofMillis(250);
-
     private static final int FEWEST_SEATS_TO_SKIP = 3;
     private static final Duration SHORTEST_EPOCH = Duration.ofSeconds(1);
     /** Eras count in milliseconds, so the worst clock puts an epoch about a day ahead of theirs. */
@@ -59,7 +56,7 @@ final class Reconfigurator {
 
     private long trialWantedAt = Peer.NEVER;
     private long resetTerm;
-    private long turningSince = Long.MAX_VALUE;
+    private @Nullable Drain drain;
 
     Reconfigurator(ClusterContext context, Peers peers, LossEvidence evidence, LeadershipTransfer handOvers) {
         this.handOvers = handOvers;
@@ -86,15 +83,14 @@ final class Reconfigurator {
             return;
         }
         if (disk.tables.lowestEpoch() > config.epoch().number()) {
-            turningSince = Math.min(turningSince, context.now());
-            boolean drains =
-                    !Generations.isStandby(config.epoch().number()) && context.now() - turningSince < DRAIN.toNanos();
+            drain = drain == null ? new Drain(disk, context.now()) : drain;
+            boolean drains = !Generations.isStandby(config.epoch().number()) && !drain.isOver(disk, context.now());
             if (!drains && !isTooSoonToReset(disk, own)) {
                 reset(disk, Generations.max(disk.tables.lowestEpoch(), lowestEpochAfterLoss(disk, own)), NEW_ROLE);
             }
             return;
         }
-        turningSince = Long.MAX_VALUE;
+        drain = null;
         String cause = evidence.find(own.up(), List.of());
         if (cause != null) {
             if (!handOvers.defersToSurvivor(disk, own) && !isTooSoonToReset(disk, own)) {

@@ -210,6 +210,11 @@ public final class DiskChecksum implements DiskMachine {
     }
 
     @Override
+    public boolean hasUnsettledCommits() {
+        return engine.hasUnsettledCommits();
+    }
+
+    @Override
     public long sharedId(long clusterId) {
         return engine.sharedId(clusterId);
     }

@@ -201,6 +201,11 @@ public final class DiskState implements DiskMachine {
     }
 
     @Override
+    public boolean hasUnsettledCommits() {
+        return !outbox.isEmpty();
+    }
+
+    @Override
     public long sharedId(long clusterId) {
         return site(clusterId).sharedId();
     }
