@@ -460,6 +460,7 @@ A bug that touches several parts stands under one of them.
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |
 | [A revocation did not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Fixed |
+| [A slow disk gave a gap at a planned switch](a-slow-disk-gave-a-gap-at-a-planned-switch.md) | Fixed |
 | [A standby without credentials showed every row](a-standby-without-credentials-showed-every-row.md) | Fixed |
 | [After a forced return, the other site's commits could not be exported](a-forced-return-hid-the-extra-commits.md) | Fixed |
 | [An operator's epoch made two primaries](an-operators-epoch-made-two-primaries.md) | Fixed |
