@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +27,6 @@ import org.jspecify.annotations.Nullable;
  * in the processor's cache. The next step does not wait for that commit, but only for a pause in which the workers catch up.
  */
 final class LeaseSweeper {
-    /** A step is followed by a pause of this much for each transaction since the step before, so an idle cluster hardly pauses. */
-    private static final long PAUSE_PER_COMMIT_NANOS = TimeUnit.MICROSECONDS.toNanos(3);
-
-    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    /** Reads make no commits, so a pause is also at least this part of its step. */
-    private static final int STEP_PER_SHORTEST_PAUSE = 3;
-
     /** More would only lengthen the wait of other commits. */
     private static final int MOST_UNCOMMITTED_STEPS = 16;
 
@@ -95,7 +86,6 @@ final class LeaseSweeper {
     /** Returns the nanoseconds until its pause is over, if it is in one. */
     long poll(long nowNanos) {
         if (hasWork()) {
-
             long commits = context.memory().position() - positionAfterStep;
             long beganNanos = context.clock().nowNanos();
             if (mayDelete()) {
@@ -103,9 +93,7 @@ final class LeaseSweeper {
             }
             removeEmptied();
             long endedNanos = context.clock().nowNanos();
-            long pauseNanos =
-                    Math.max(commits * PAUSE_PER_COMMIT_NANOS, (endedNanos - beganNanos) / STEP_PER_SHORTEST_PAUSE);
-            notBeforeNanos = endedNanos + Math.min(LONGEST_PAUSE_NANOS, pauseNanos);
+            notBeforeNanos = endedNanos + SweepPause.after(endedNanos - beganNanos, commits, sequencer.doCallsQueue());
             positionAfterStep = context.memory().position();
         }
         return notBeforeNanos > nowNanos ? notBeforeNanos - nowNanos : Long.MAX_VALUE;
