@@ -35,6 +35,11 @@ final class NarrowLink {
         }
     }
 
+    /** The direct way has carried more than rotation, so its queue had another cause. */
+    void forget() {
+        seenAt = Peer.NEVER;
+    }
+
     /** How much the leader may send before its link counts as full. */
     double allowedBytesPerNano(long now) {
         return now - seenAt < keptNanos ? bytesPerNano / 2 : Double.POSITIVE_INFINITY;

@@ -93,6 +93,47 @@ class DistantZonesTest {
         assertThat(committed).isGreaterThan(950);
     }
 
+    /** Calls queue, and the copies exceed the allowance. But the links have room, and each relay would add its own stalls. */
+    @Test
+    void aBacklogDrainsThoughTheFollowersOfTheTwoZonesThatAreLeftStallInTurn() {
+        cluster.close();
+        start(Links.DEFAULT.withAllowance(2 * 1000L * ROW_BYTES));
+        SimulatedNode leader = cluster.awaitLeader();
+        int lost = (leader.host().zone() + 1) % 3;
+        cluster.nodes().stream().filter(node -> node.host().zone() == lost).forEach(SimulatedNode::kill);
+        List<SimulatedNode> left = cluster.nodesExcept(List.of(leader)).stream()
+                .filter(SimulatedNode::running)
+                .toList();
+
+        for (int turn = 0; turn < 100; turn++) {
+            SimulatedNode stalled = left.get(turn % left.size());
+            stalled.pause();
+            load(40 * MILLISECOND);
+            stalled.resume();
+            load(5 * MILLISECOND);
+        }
+        load(100 * MILLISECOND);
+
+        assertThat(slowest).isLessThan(100 * MILLISECOND);
+        assertThat(delivery()).isEqualTo("direct");
+    }
+
+    /** The majority stands still for 40 ms of every 50, as on hosts that are short of processors. */
+    @Test
+    void theWindowCoversStallsThatRecur() {
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+
+        for (int turn = 0; turn < 60; turn++) {
+            followers.forEach(SimulatedNode::pause);
+            load(40 * MILLISECOND);
+            followers.forEach(SimulatedNode::resume);
+            load(10 * MILLISECOND);
+        }
+        load(30 * MILLISECOND);
+
+        assertThat(slowest).isLessThan(70 * MILLISECOND);
+    }
+
     private String delivery() {
         return cluster.awaitLeader().node().cluster().status().links().delivery();
     }
