@@ -4,6 +4,7 @@ import io.twinlog.raft.Progress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Pauses an overloaded log for followers that are falling behind. Callers that queue anyway would otherwise run the quickest majority flat out, until
@@ -52,7 +53,16 @@ final class FollowerThrottle {
         }
     }
 
+    /** Whether a follower that takes entries lacks old ones, even if it is too far behind to be waited for. */
+    boolean isAnyBehind(long now) {
+        return behind(now).findAny().isPresent();
+    }
+
     private boolean isAnyFallingBehind(long now) {
+        return behind(now).anyMatch(follower -> follower.acknowledged() >= recent.getFirst().index);
+    }
+
+    private Stream<Progress> behind(long now) {
         long due = recent.stream()
                 .takeWhile(commit -> now - commit.at >= 2 * intervals.heartbeat())
                 .mapToLong(Commit::index)
@@ -60,8 +70,7 @@ final class FollowerThrottle {
                 .orElse(0);
         return followers.get().stream()
                 .filter(follower -> !follower.copying() && now - follower.heardAtNanos() < 2 * intervals.heartbeat())
-                .anyMatch(follower ->
-                        follower.acknowledged() < due && follower.acknowledged() >= recent.getFirst().index);
+                .filter(follower -> follower.acknowledged() < due);
     }
 
     void onCommitted(long index, long now) {

@@ -118,16 +118,16 @@ class DistantZonesTest {
         assertThat(delivery()).isEqualTo("direct");
     }
 
-    /** The majority stands still for 40 ms of every 50, as on hosts that are short of processors. */
+    /** The majority stands still for 44 ms of every 48, as on hosts that are short of processors. */
     @Test
-    void theWindowCoversStallsThatRecur() {
+    void callsDoNotPileUpUnderStallsThatRecur() {
         List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
 
         for (int turn = 0; turn < 60; turn++) {
             followers.forEach(SimulatedNode::pause);
-            load(40 * MILLISECOND);
+            load(44 * MILLISECOND);
             followers.forEach(SimulatedNode::resume);
-            load(10 * MILLISECOND);
+            load(4 * MILLISECOND);
         }
         load(30 * MILLISECOND);
 
