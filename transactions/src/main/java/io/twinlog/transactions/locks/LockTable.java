@@ -64,9 +64,10 @@ public final class LockTable {
 
     /**
      * Counts the locks by a hash of their table, and again by one of their table and first key column. So a write to a
-     * row that is not locked seldom has to wait for this table's monitor.
+     * row that is not locked seldom has to wait for this table's monitor. The two kinds have a half each: a key that fell on a busy
+     * table's mark would throw away the compiled code of every write.
      */
-    private final AtomicIntegerArray marks = new AtomicIntegerArray(MARKS);
+    private final AtomicIntegerArray marks = new AtomicIntegerArray(2 * MARKS);
 
     private final AtomicLong serials = new AtomicLong();
     private final Int2ObjectHashMap<LockTree> tables = new Int2ObjectHashMap<>();
@@ -213,7 +214,7 @@ public final class LockTable {
 
     /** What the disk commits that are on their way have done where a run needs this lock. */
     public Chain.Sight look(Need need, long seenThrough) {
-        if (!isMarked(need.tableId, 0)) {
+        if (!isMarked(need.tableId)) {
             return Chain.Free.INSTANCE;
         }
         synchronized (this) {
@@ -352,7 +353,7 @@ public final class LockTable {
 
     private void mark(Lock lock, int change) {
         Span span = lock.span();
-        marks.addAndGet(markOf(lock.tableId(), 0), change);
+        marks.addAndGet(markOf(lock.tableId()), change);
         marks.addAndGet(
                 markOf(
                         lock.tableId(),
@@ -360,8 +361,16 @@ public final class LockTable {
                 change);
     }
 
+    private static int markOf(int tableId) {
+        return MARKS + markOf(tableId, 0);
+    }
+
     private static int markOf(int tableId, int hash) {
         return (tableId * 0x9E37 + hash) & (MARKS - 1);
+    }
+
+    private boolean isMarked(int tableId) {
+        return marks.get(markOf(tableId)) != 0;
     }
 
     private boolean isMarked(int tableId, int hash) {
@@ -389,7 +398,7 @@ public final class LockTable {
          */
         public @Nullable LockOwner holderOf(int tableId, byte[] key, int keyLength) {
             looked = 0;
-            if (!isMarked(tableId, 0)
+            if (!isMarked(tableId)
                     || !(isMarked(tableId, ANY_KEY) || isMarked(tableId, LockTree.hashOfFirstColumn(key)))) {
                 return null;
             }
@@ -408,7 +417,7 @@ public final class LockTable {
 
         /** False if the table surely has no lock. */
         public boolean mayHaveLocks(int tableId) {
-            return isMarked(tableId, 0);
+            return isMarked(tableId);
         }
 
         /** How many locks the last search had to look at. */
