@@ -27,6 +27,18 @@ class PacerTest {
     }
 
     @Test
+    void theBeatsSoonReturnAfterAFloodThatTheySlowed() {
+        boolean pauses = false;
+        for (int beat = 0; beat < 5_000 || !pauses; beat++) {
+            pauses = propose(1, pauses ? 800 : 1_200);
+        }
+        while (pauses) {
+            pauses = propose(1, 800);
+        }
+        assertThat(propose(300, 800)).isTrue();
+    }
+
+    @Test
     void aRateThatFallsDoes() {
         assertThat(propose(26, 600)).isTrue();
         int beats = 0;
