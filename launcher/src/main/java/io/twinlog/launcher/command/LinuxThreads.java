@@ -19,10 +19,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The kernel's view of this process's threads. No call needs a privilege, and one that is refused changes nothing. */
+/** The kernel's view of this process's threads. A call that is refused changes nothing. */
 final class LinuxThreads implements ThreadTuner.Scheduler {
     private static final Path TASKS = Path.of("/proc/self/task");
     private static final int MASK_WORDS = 64;
+    private static final int CALLER = 0;
     private static final int SCHED_BATCH = 3;
     private static final int ATTRIBUTES_BYTES = 48;
     /** Most C libraries have no function for this system call. */
@@ -30,7 +31,9 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
             Map.of("amd64", 314, "aarch64", 274).getOrDefault(System.getProperty("os.arch"), -1);
 
     /** Each turn on a busy core lasts a whole tick, often 4 ms. This allows four a second, where 10 would allow 25. */
-    private static final int NICENESS = 19;
+    private static final int NICEST = 19;
+    /** Without the right to restore a priority, a thread must keep enough of a full core to finish its work. */
+    private static final int NICEST_FOR_GOOD = 10;
     /** From Linux 6.12, a thread that wakes may take the core from one that has run for this long. */
     private static final long SLICE_NANOS = 100_000;
 
@@ -41,6 +44,8 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     private Map<Integer, String> settledNames = Map.of();
 
     private Map<Integer, String> lastNames = Map.of();
+
+    private int nicest;
 
     @Override
     public Map<Integer, String> names() throws IOException {
@@ -89,7 +94,19 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     }
 
     @Override
-    public void lowerPriority(int thread) {
+    public void giveWay(int thread, boolean givesWay) {
+        setNiceness(thread, givesWay ? nicest() : 0);
+    }
+
+    /** Finds out on the calling thread whether a priority can be restored. That takes root, or a limit such as {@code LimitNICE}. */
+    int nicest() {
+        if (nicest == 0) {
+            nicest = setNiceness(CALLER, 1) && setNiceness(CALLER, 0) ? NICEST : NICEST_FOR_GOOD;
+        }
+        return nicest;
+    }
+
+    private static boolean setNiceness(int thread, int niceness) {
         try (Arena arena = Arena.ofConfined()) {
             // A struct sched_attr: its size, the policy, no flags, the niceness, no real-time priority, and the slice.
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
@@ -99,17 +116,17 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
                     .putInt(ATTRIBUTES_BYTES)
                     .putInt(SCHED_BATCH)
                     .putLong(0)
-                    .putInt(NICENESS)
+                    .putInt(niceness)
                     .putInt(0)
                     .putLong(SLICE_NANOS);
-            call("syscall", SCHED_SETATTR, thread, attributes.address());
+            return call("syscall", SCHED_SETATTR, thread, attributes.address()) == 0;
         }
     }
 
     /** A fourth argument, if the function takes one, is zero. */
-    private static void call(String name, int first, long second, long third) {
+    private static int call(String name, int first, long second, long third) {
         try {
-            var _ = (int) SYSTEM_CALL.invokeExact(
+            return (int) SYSTEM_CALL.invokeExact(
                     Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call " + name, e);

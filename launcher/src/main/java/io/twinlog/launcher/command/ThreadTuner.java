@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,9 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a heavily loaded node's calls from waiting for a core, on a machine so small that each core has a thread that runs calls.
- * While all of those are busy, each is pinned to a core, since the kernel often wakes two on the same one. Once they also keep up, the
- * compilers give way to them. That cannot be undone, so if a compiler then starves, the calls leave it a core for one period.
- * See journal/tail-latency.md and journal/after-loading.md.
+ * While all of those are busy, each is pinned to a core, since the kernel often wakes two on the same one. The optimising
+ * compilers then give way to them, unless they starve: code that has been thrown away is slow, and so keeps the cores full.
+ * The quick compiler never does, since it ends the interpreting. See journal/tail-latency.md and journal/spikes.md.
  */
 final class ThreadTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadTuner.class);
@@ -27,10 +26,19 @@ final class ThreadTuner {
     /** A thread is busy if it runs for this share of the time. */
     private static final double BUSY = 0.3;
 
-    /** The threads keep up if they run, or wait to, for less than this share. */
+    // The share of the time in which the threads run, or wait to. Above the first, they leave little; above the second, nothing.
+    private static final double FULL = 0.85;
     private static final double SATURATED = 0.93;
-    /** A compiler starves if it waits this many times as long as it runs. */
-    private static final int STARVED = 25;
+
+    // How many compilers wait for a core, on average.
+    private static final double ONE_STARVES = 0.8;
+    private static final double SEVERAL_STARVE = 2.5;
+
+    /** One period may be a stall and its backlog, which a compiler's turns would only lengthen. */
+    private static final int STARVED_PERIODS = 2;
+
+    /** Compilers that take less than this share of a core have no backlog. */
+    private static final double CAUGHT_UP = 0.25;
 
     /** Threads go by the kernel's numbers. */
     interface Scheduler {
@@ -43,16 +51,18 @@ final class ThreadTuner {
 
         void confine(int thread, BitSet cores);
 
-        void lowerPriority(int thread);
+        /** Lowers its priority, or restores it. */
+        void giveWay(int thread, boolean givesWay);
     }
 
     private final Scheduler scheduler;
     private final List<Integer> carriers = new ArrayList<>();
     private final Map<Integer, ThreadTimes> lastTimes = new HashMap<>();
-    private final Set<Integer> loweredCompilers = new HashSet<>();
     private final Map<Integer, BitSet> confinements = new HashMap<>();
     private long lastNanos;
     private boolean pinned;
+    private boolean compilersGiveWay;
+    private int starvedPeriods;
 
     ThreadTuner(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -111,36 +121,40 @@ final class ThreadTuner {
         boolean pins = busy && scheduler.cores().cardinality() == carriers.size();
         if (pins || pinned) {
             Map<Integer, String> names = scheduler.names();
-            double saturatedNanos = SATURATED * elapsedNanos * carriers.size();
-            boolean sparesACore = isACompilerStarving(names.keySet(), elapsedNanos) && runningNanos > saturatedNanos;
-            place(names.keySet(), !pins ? 0 : sparesACore ? carriers.size() - 1 : carriers.size());
-            if (pins && runningNanos + waitingNanos < saturatedNanos) {
-                names.forEach(this::lowerIfCompiler);
-            }
+            place(names.keySet(), pins);
+            lastTimes.keySet().retainAll(names.keySet());
+            List<Integer> compilers = names.keySet().stream()
+                    .filter(thread -> names.getOrDefault(thread, "").startsWith("C2 Compiler"))
+                    .toList();
+            double load = (double) (runningNanos + waitingNanos) / elapsedNanos / carriers.size();
+            compilersGiveWay = shouldGiveWay(compilers, load, elapsedNanos) && pins;
+            compilers.forEach(thread -> scheduler.giveWay(thread, compilersGiveWay));
             pinned = pins;
         }
     }
 
-    private boolean isACompilerStarving(Set<Integer> live, long elapsedNanos) throws IOException {
-        loweredCompilers.retainAll(live);
-        lastTimes.keySet().retainAll(live);
-        boolean starving = false;
-        for (int thread : loweredCompilers) {
+    /** @param load the share of the time in which the carriers have run, or waited to */
+    private boolean shouldGiveWay(List<Integer> compilers, double load, long elapsedNanos) throws IOException {
+        double running = 0;
+        double waiting = 0;
+        for (int thread : compilers) {
             ThreadTimes times = sinceLastReview(thread);
-            starving |= times.waitingNanos() > Math.max(BUSY * elapsedNanos, STARVED * (double) times.runningNanos());
+            running += (double) times.runningNanos() / elapsedNanos;
+            waiting += (double) times.waitingNanos() / elapsedNanos;
         }
-        return starving;
+        boolean starves = (load > SATURATED && waiting > ONE_STARVES) || (load > FULL && waiting > SEVERAL_STARVE);
+        starvedPeriods = starves ? starvedPeriods + 1 : 0;
+        return compilersGiveWay ? starvedPeriods < STARVED_PERIODS : running < CAUGHT_UP || load < FULL;
     }
 
-    /** @param pinnedCores how many the carriers are dealt to; with none, they may use any */
-    private void place(Set<Integer> threads, int pinnedCores) {
+    private void place(Set<Integer> threads, boolean pins) {
         BitSet all = scheduler.cores();
-        int[] cores = all.stream().limit(pinnedCores).toArray();
+        int[] cores = all.stream().toArray();
         confinements.keySet().retainAll(threads);
         for (int thread : threads) {
-            if (cores.length > 0 && carriers.contains(thread)) {
+            if (pins && carriers.contains(thread)) {
                 BitSet own = new BitSet();
-                own.set(cores[Math.min(carriers.indexOf(thread), cores.length - 1)]);
+                own.set(cores[carriers.indexOf(thread) % cores.length]);
                 confine(thread, own);
             } else {
                 // A thread that a pinned one has started is pinned too.
@@ -152,12 +166,6 @@ final class ThreadTuner {
     private void confine(int thread, BitSet cores) {
         if (!cores.equals(confinements.put(thread, cores))) {
             scheduler.confine(thread, cores);
-        }
-    }
-
-    private void lowerIfCompiler(int thread, String name) {
-        if ((name.startsWith("C1 Compiler") || name.startsWith("C2 Compiler")) && loweredCompilers.add(thread)) {
-            scheduler.lowerPriority(thread);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.launcher.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.server.transport.ThreadTimes;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -37,13 +38,19 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     /** Times are in percent of a period. */
     private void run(int waiting, int... running) {
         for (int thread = 1; thread <= running.length; thread++) {
-            ThreadTimes before = times(thread);
-            times.put(
-                    thread,
-                    new ThreadTimes(before.runningNanos() + running[thread - 1], before.waitingNanos() + waiting));
+            add(thread, running[thread - 1], waiting);
         }
         now += 100;
         tuner.review(now);
+    }
+
+    private void compile(int running, int waiting) {
+        add(COMPILER, running, waiting);
+    }
+
+    private void add(int thread, int running, int waiting) {
+        ThreadTimes before = times(thread);
+        times.put(thread, new ThreadTimes(before.runningNanos() + running, before.waitingNanos() + waiting));
     }
 
     @Test
@@ -60,29 +67,42 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Test
-    void theCompilersKeepTheirPriorityUntilTheNodeKeepsUp() {
-        run(55, 45, 45, 45);
+    void theOptimisingCompilerGivesWayOnlyWhileTheThreadsArePinned() {
+        run(5, 70, 70, 70);
+        assertThat(lowered).containsExactly(COMPILER);
+
+        run(0, 70, 0, 0);
+        assertThat(lowered).isEmpty();
+    }
+
+    @Test
+    void aCompilerThatTheCallsStarveHasItsPriorityUntilItHasCaughtUp() {
+        run(5, 70, 70, 70);
+        compile(2, 98);
+        run(1, 98, 98, 98);
+        assertThat(lowered).containsExactly(COMPILER);
+
+        compile(2, 98);
+        run(1, 98, 98, 98);
+        assertThat(lowered).isEmpty();
+        assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{5}", COMPILER, ALL, 5, ALL));
+
+        compile(50, 50);
+        run(17, 83, 83, 83);
         assertThat(lowered).isEmpty();
 
-        run(5, 70, 70, 70);
+        compile(5, 5);
+        run(2, 97, 97, 97);
         assertThat(lowered).containsExactly(COMPILER);
     }
 
     @Test
-    void aCompilerThatTheCallsStarveIsLeftACoreForOnePeriod() {
-        run(5, 70, 70, 70);
-        run(5, 70, 70, 70);
-        times.put(COMPILER, new ThreadTimes(5, 95));
-        run(5, 95, 95, 95);
-        assertThat(confined).containsEntry(3, "{5}");
-
-        times.put(COMPILER, new ThreadTimes(7, 193));
-        run(1, 99, 99, 99);
-        assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{4}", COMPILER, ALL, 5, ALL));
-
-        times.put(COMPILER, new ThreadTimes(9, 291));
-        run(33, 99, 50, 50);
-        assertThat(confined).containsEntry(3, "{5}");
+    void aCompilerMayWaitWhileTheThreadsKeepUp() {
+        for (int period = 0; period < 5; period++) {
+            compile(10, 90);
+            run(5, 83, 83, 83);
+            assertThat(lowered).containsExactly(COMPILER);
+        }
     }
 
     @Test
@@ -102,21 +122,28 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
             int thread = Integer.parseInt(self.getFileName().toString());
             int core = linux.cores().nextSetBit(0);
             linux.confine(thread, linux.cores().get(0, core + 1));
-            linux.lowerPriority(thread);
+            linux.giveWay(thread, true);
 
             assertThat(linux.names()).containsEntry(thread, "trial");
             assertThat(Files.readAllLines(self.resolve("status"))).contains("Cpus_allowed_list:\t" + core);
-            String niceness = Files.readString(self.resolve("stat")).split(" ", -1)[18];
-            return assertThat(Integer.parseInt(niceness)).isEqualTo(19);
+            int lowest = nicenessOf(self);
+            assertThat(lowest).isGreaterThanOrEqualTo(linux.nicest());
+
+            linux.giveWay(thread, false);
+            return assertThat(nicenessOf(self)).isEqualTo(linux.nicest() == 19 ? 0 : lowest);
         });
         Thread.ofPlatform().name("trial").start(trial);
         trial.get();
     }
 
+    private static int nicenessOf(Path task) throws IOException {
+        return Integer.parseInt(Files.readString(task.resolve("stat")).split(" ", -1)[18]);
+    }
+
     @Override
     public Map<Integer, String> names() {
         return new TreeMap<>(
-                Map.of(1, "loop", 2, "worker-0", 3, "worker-1", COMPILER, "C2 CompilerThre", 5, "log-writer"));
+                Map.of(1, "loop", 2, "worker-0", 3, "worker-1", COMPILER, "C2 CompilerThre", 5, "C1 CompilerThre"));
     }
 
     @Override
@@ -135,7 +162,7 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Override
-    public void lowerPriority(int thread) {
-        lowered.add(thread);
+    public void giveWay(int thread, boolean givesWay) {
+        var _ = givesWay ? lowered.add(thread) : lowered.remove(thread);
     }
 }
