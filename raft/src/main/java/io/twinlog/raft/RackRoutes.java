@@ -13,7 +13,7 @@ import java.util.Set;
  * See journal/direct-delivery.md.
  */
 final class RackRoutes {
-    /** @param avoided whether it has lately failed to pass entries on */
+    /** @param avoided whether it is busy, or has lately failed to pass entries on */
     private record Candidate(FollowerPipeline feed, String rack, boolean votes, boolean avoided, long delayNanos) {}
 
     private static final Comparator<Candidate> BEST_FIRST = Comparator.comparing((Candidate each) -> !each.votes)
@@ -39,7 +39,7 @@ final class RackRoutes {
                     feed,
                     host.rackOf(feed.member),
                     voters.contains(feed.member),
-                    Routes.avoiding(feed, targets, now) > 0,
+                    host.isBusy(feed.member) || Routes.avoiding(feed, targets, now) > 0,
                     delayOf(feed, now) - (direct.contains(feed) ? patience : 0)));
         }
         ranked.sort(BEST_FIRST);

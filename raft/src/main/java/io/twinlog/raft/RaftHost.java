@@ -46,6 +46,11 @@ public interface RaftHost {
         return 0;
     }
 
+    /** Whether the member is likely to be late for now. It then passes entries on only if no other can. */
+    default boolean isBusy(Member member) {
+        return false;
+    }
+
     /** Members with the same answer are close to each other. */
     default String rackOf(Member member) {
         return "";

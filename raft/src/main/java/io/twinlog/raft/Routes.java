@@ -128,7 +128,7 @@ final class Routes {
             List<FollowerPipeline> candidates, Predicate<FollowerPipeline> fit, long bytes) {
         FollowerPipeline chosen = null;
         for (FollowerPipeline feed : candidates) {
-            if ((chosen == null || feed.charge < chosen.charge) && fit.test(feed)) {
+            if ((chosen == null || goesBefore(feed, chosen)) && fit.test(feed)) {
                 chosen = feed;
             }
         }
@@ -137,6 +137,11 @@ final class Routes {
             chosen.charge = leastCharge + bytes;
         }
         return chosen;
+    }
+
+    private boolean goesBefore(FollowerPipeline one, FollowerPipeline other) {
+        boolean otherIsBusy = host.isBusy(other.member);
+        return host.isBusy(one.member) == otherIsBusy ? one.charge < other.charge : otherIsBusy;
     }
 
     static int avoiding(FollowerPipeline relay, List<FollowerPipeline> targets, long now) {

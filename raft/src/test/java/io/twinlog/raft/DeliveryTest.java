@@ -34,6 +34,42 @@ class DeliveryTest {
     }
 
     @Test
+    void aBusyFollowerPassesEntriesOnOnlyIfAllAreBusy() {
+        TestMember busy = loadWithOneBusy(ROTATING);
+        assertThat(copies(400, link -> link.from().equals(busy.id))).isZero();
+        assertThat(copies(400, link -> link.from().equals(leader.id))).isEqualTo(1);
+
+        followers().forEach(member -> group.busy.add(member.id));
+        group.entryBytes.clear();
+        load(400);
+        assertThat(copies(400, link -> link.from().equals(busy.id))).isBetween(0.8, 1.0);
+        assertThat(copies(400, link -> link.from().equals(leader.id))).isEqualTo(1);
+    }
+
+    @Test
+    void aBusyFollowerIsNotItsRacksWayIn() {
+        group.racks = 3;
+        TestMember busy = loadWithOneBusy(BY_RACK);
+        assertThat(copies(400, link -> link.from().equals(busy.id))).isZero();
+    }
+
+    /** Returns that follower, which had passed entries on before. */
+    private TestMember loadWithOneBusy(Flow flow) {
+        start(flow);
+        load(50);
+        TestMember relay = followers().stream()
+                .filter(member -> copies(50, link -> link.from().equals(member.id)) > 0)
+                .findFirst()
+                .orElseThrow();
+        group.busy.add(relay.id);
+        load(5);
+        group.entryBytes.clear();
+        load(400);
+        expectAllLevel();
+        return relay;
+    }
+
+    @Test
     void inRotationAnEntryGoesToNoRackByWayOfAnother() {
         group.racks = 3;
         start(ROTATING);

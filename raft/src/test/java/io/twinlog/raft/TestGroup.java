@@ -48,6 +48,7 @@ final class TestGroup {
     Flow flow = Flow.DIRECT;
 
     int racks = 1;
+    final Set<Member> busy = new HashSet<>();
     long hopNanos = MS / 5;
 
     private final PriorityQueue<Event> events =

@@ -189,6 +189,11 @@ final class TestMember implements RaftHost, LogStorage {
     }
 
     @Override
+    public boolean isBusy(Member member) {
+        return group.busy.contains(member);
+    }
+
+    @Override
     public String rackOf(Member member) {
         return "rack-" + member.id() % group.racks;
     }

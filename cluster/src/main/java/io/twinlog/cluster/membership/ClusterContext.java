@@ -36,6 +36,7 @@ public final class ClusterContext {
     public final Timeouts timeouts;
     public final FreezeDetector freezes;
     public final Racks racks;
+    public final BusySeats busySeats = new BusySeats();
     public final FeatureLevels levels = new FeatureLevels(this);
     /** This process: the seat's voter in the memory log. */
     public final Member process;

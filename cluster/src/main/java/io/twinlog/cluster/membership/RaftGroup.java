@@ -268,6 +268,11 @@ public final class RaftGroup implements RaftHost {
         return context.racks.of(member.seat());
     }
 
+    @Override
+    public boolean isBusy(Member member) {
+        return context.busySeats.has(member.seat());
+    }
+
     private void send(Member to, Lane lane, Message message) {
         context.send(to.seat(), lane, new Consensus(epoch, raft.self().id(), to.id(), message));
     }

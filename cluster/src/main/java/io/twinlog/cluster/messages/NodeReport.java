@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param silence its setting for a leader's silence, in nanoseconds
  * @param strangers the seats in its settings that its configuration lacks, and that may have been added since
  * @param diskRestored whether the operator lets the cluster go on from its old disk
+ * @param busy whether its cores are full of other work
  */
 public record NodeReport(
         @Nullable BootstrapConfig bootstrapConfig,
@@ -37,7 +38,8 @@ public record NodeReport(
         long silence,
         List<String> strangers,
         boolean diskRestored,
-        Rivalries rivalries) {
+        Rivalries rivalries,
+        boolean busy) {
 
     public byte[] encode() {
         ByteSink out = new ByteSink(2048);
@@ -53,8 +55,8 @@ public record NodeReport(
         diskTestimony.write(out);
         out.writeVarLong(tableLimitBytes).writeString(rack);
         vouching.write(out);
-        boolean hasRivals = !rivalries.equals(Rivalries.NONE);
-        boolean inFull = hasRivals || diskRestored || !strangers.isEmpty();
+        boolean withRivals = busy || !rivalries.equals(Rivalries.NONE);
+        boolean inFull = withRivals || diskRestored || !strangers.isEmpty();
         if (departure != Departure.NONE || diskRefuses || ToldSilence.takesRoom(silence) || inFull) {
             out.writeByte(departure.ordinal()).writeBoolean(diskRefuses);
             if (!inFull) {
@@ -64,11 +66,14 @@ public record NodeReport(
                 out.writeList(strangers, (seat, sink) -> sink.writeString(seat));
             }
         }
-        if (diskRestored || hasRivals) {
+        if (diskRestored || withRivals) {
             out.writeBoolean(diskRestored);
         }
-        if (hasRivals) {
+        if (withRivals) {
             rivalries.write(out);
+        }
+        if (busy) {
+            out.writeBoolean(true);
         }
         return out.toByteArray();
     }
@@ -122,6 +127,7 @@ public record NodeReport(
                 ToldSilence.read(in),
                 in.hasRemaining() ? in.readList(ByteSource::readString) : List.of(),
                 in.hasRemaining() && in.readBoolean(),
-                in.hasRemaining() ? Rivalries.read(in) : Rivalries.NONE);
+                in.hasRemaining() ? Rivalries.read(in) : Rivalries.NONE,
+                in.hasRemaining() && in.readBoolean());
     }
 }

@@ -229,6 +229,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         }
     }
 
+    /** While this node's cores are full of other work, the lock manager has others pass its entries on. */
+    public void setBusy(boolean isBusy) {
+        context.busySeats.note(context.name(), isBusy && featureLevel() >= FeatureLevel.RELEASE_0_8);
+    }
+
     public SeatCommands seatCommands() {
         return new SeatCommands(context, participant);
     }

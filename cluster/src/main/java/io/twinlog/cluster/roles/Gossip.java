@@ -90,6 +90,7 @@ final class Gossip {
             context.requestReview();
         }
         context.racks.learn(from, report.rack(), context.config());
+        context.busySeats.note(from, report.busy());
         peer.shareConfig();
         if (peer.inOurCluster()) {
             crashDetector.onBeacon(peer, beacon);

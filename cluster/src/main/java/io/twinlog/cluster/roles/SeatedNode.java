@@ -371,7 +371,8 @@ final class SeatedNode implements Participant {
                 context.intervals.silence(),
                 disk.strangers(),
                 disk.reporter.restored(),
-                disk.rivalHistories.report());
+                disk.rivalHistories.report(),
+                context.busySeats.has(context.name()));
     }
 
     private Testimony testimony() {

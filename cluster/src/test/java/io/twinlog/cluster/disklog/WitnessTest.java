@@ -90,7 +90,8 @@ class WitnessTest {
                 context.intervals.silence(),
                 List.of(),
                 false,
-                Rivalries.NONE);
+                Rivalries.NONE,
+                false);
         Beacon beacon = new Beacon(
                 "b:1", "a", process, 0, context.process.id(), Long.MAX_VALUE, 0, new byte[0], Lineage.UNKNOWN);
         assertThat(peers.get(OUTVOTED.seat()).take(beacon, report)).isTrue();

@@ -174,7 +174,8 @@ class PeerCodecTest {
                 true,
                 new Rivalries(
                         List.of(new Rivalries.Verdict(new Lineage.Mark(18, 19), new Lineage.Mark(14, -15), 2)),
-                        List.of(new Lineage.Mark(16, 17))));
+                        List.of(new Lineage.Mark(16, 17))),
+                true);
     }
 
     private static List<PeerMessage> messages() {
