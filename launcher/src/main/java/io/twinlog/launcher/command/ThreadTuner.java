@@ -26,7 +26,8 @@ final class ThreadTuner {
     /** A thread is busy if it runs for this share of the time. */
     private static final double BUSY = 0.3;
 
-    // The share of the time in which the threads run, or wait to. Above the first, they leave little; above the second, nothing.
+    // The share of the time in which the threads run, or wait to. Above the first, they leave little; above the second,
+    // nothing.
     private static final double FULL = 0.85;
     private static final double SATURATED = 0.93;
 
@@ -56,6 +57,7 @@ final class ThreadTuner {
     }
 
     private final Scheduler scheduler;
+    private final int threads;
     private final List<Integer> carriers = new ArrayList<>();
     private final Map<Integer, ThreadTimes> lastTimes = new HashMap<>();
     private final Map<Integer, BitSet> confinements = new HashMap<>();
@@ -64,8 +66,9 @@ final class ThreadTuner {
     private boolean compilersGiveWay;
     private int starvedPeriods;
 
-    ThreadTuner(Scheduler scheduler) {
+    ThreadTuner(Scheduler scheduler, int threads) {
         this.scheduler = scheduler;
+        this.threads = threads;
     }
 
     /** @param threads how many run calls, the loop's included. They must have started. */
@@ -73,7 +76,7 @@ final class ThreadTuner {
         if (threads > 1
                 && threads == Runtime.getRuntime().availableProcessors()
                 && System.getProperty("os.name").equals("Linux")) {
-            ThreadTuner tuner = new ThreadTuner(new LinuxThreads());
+            ThreadTuner tuner = new ThreadTuner(new LinuxThreads(), threads);
             var _ = Executors.newSingleThreadScheduledExecutor(
                             Thread.ofPlatform().name("thread-tuner").daemon().factory())
                     .scheduleWithFixedDelay(
@@ -83,7 +86,9 @@ final class ThreadTuner {
 
     void review(long nowNanos) {
         try {
-            if (carriers.isEmpty()) {
+            // A thread that has just begun still has the name of the one that started it.
+            if (carriers.size() != threads) {
+                carriers.clear();
                 // The first call of the kernel loads classes that undo much compiled code, so it must not wait for a
                 // failover.
                 scheduler.cores();
@@ -147,11 +152,11 @@ final class ThreadTuner {
         return compilersGiveWay ? starvedPeriods < STARVED_PERIODS : running < CAUGHT_UP || load < FULL;
     }
 
-    private void place(Set<Integer> threads, boolean pins) {
+    private void place(Set<Integer> live, boolean pins) {
         BitSet all = scheduler.cores();
         int[] cores = all.stream().toArray();
-        confinements.keySet().retainAll(threads);
-        for (int thread : threads) {
+        confinements.keySet().retainAll(live);
+        for (int thread : live) {
             if (pins && carriers.contains(thread)) {
                 BitSet own = new BitSet();
                 own.set(cores[carriers.indexOf(thread) % cores.length]);

@@ -26,7 +26,9 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     private final Map<Integer, ThreadTimes> times = new HashMap<>();
     private final Map<Integer, String> confined = new HashMap<>();
     private final Set<Integer> lowered = new HashSet<>();
-    private final ThreadTuner tuner = new ThreadTuner(this);
+    private final Map<Integer, String> names = new TreeMap<>(
+            Map.of(1, "loop", 2, "worker-0", 3, "worker-1", COMPILER, "C2 CompilerThre", 5, "C1 CompilerThre"));
+    private ThreadTuner tuner = new ThreadTuner(this, 3);
     private long now;
 
     @BeforeEach
@@ -106,6 +108,16 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Test
+    void aNewThreadThatStillHasTheLoopsNameIsNotTakenForItForGood() {
+        tuner = new ThreadTuner(this, 3);
+        names.put(6, "loop");
+        tuner.review(now);
+        names.put(6, "log-writer");
+        run(0, 70, 70, 70);
+        assertThat(confined).containsEntry(1, "{3}").containsEntry(6, ALL);
+    }
+
+    @Test
     void nothingChangesIfTheProcessMayUseMoreCores() {
         cores.set(0, 16);
         run(0, 70, 70, 70);
@@ -142,8 +154,7 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
 
     @Override
     public Map<Integer, String> names() {
-        return new TreeMap<>(
-                Map.of(1, "loop", 2, "worker-0", 3, "worker-1", COMPILER, "C2 CompilerThre", 5, "C1 CompilerThre"));
+        return names;
     }
 
     @Override
