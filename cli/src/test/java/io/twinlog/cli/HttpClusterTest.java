@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -254,13 +255,31 @@ class HttpClusterTest {
         Twinlog own = Twinlog.options(cluster.seatAddresses()).connect();
         ByteArrayOutputStream written = new ByteArrayOutputStream();
         try (WatchLines lines =
-                WatchLines.open(own, "watched", null, null).join().servedUntil(() -> true)) {
+                WatchLines.open(own, "watched", null, null).join().servedBy(() -> true, () -> true)) {
             own.close();
             while (lines.writeNext(written)) {}
         }
         JsonNode last = json(written.toString(UTF_8).lines().toList().getLast());
         assertThat(last.path("retryable").asBoolean()).isTrue();
         assertThat(last.get("message").asText()).contains("stopping");
+    }
+
+    @Test
+    void aWatchThatFindsEveryNodeSlowEndsOnlyOnceItsOwnIsOutOfTouch() throws IOException, InterruptedException {
+        http.send("PUT", "/v1/tables/slow", TABLE.formatted("int64")).ok();
+        AtomicBoolean isInTouch = new AtomicBoolean(true);
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        try (Twinlog own = cluster.client().timeout(Duration.ofMinutes(1)).connect();
+                WatchLines lines =
+                        WatchLines.open(own, "slow", null, null).join().servedBy(isInTouch::get, () -> false)) {
+            cluster.pause();
+            for (long end = System.nanoTime() + Duration.ofSeconds(8).toNanos(); System.nanoTime() - end < 0; ) {
+                assertThat(lines.writeNext(written)).as("%s", written).isTrue();
+            }
+            isInTouch.set(false);
+            while (lines.writeNext(written)) {}
+        }
+        assertThat(written.toString(UTF_8).lines().toList().getLast()).contains("in touch with a lock manager");
     }
 
     @Test

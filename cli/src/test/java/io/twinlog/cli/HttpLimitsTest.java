@@ -227,7 +227,8 @@ class HttpLimitsTest {
         try (Stream<JsonNode> watch = bystander.watch("table=watched")) {
             var seen = CompletableFuture.supplyAsync(
                     () -> watch.limit(90)
-                            .map(event -> event.at("/key/id").asInt(-1))
+                            .<Object>map(event ->
+                                    event.has("key") ? event.at("/key/id").asInt() : event)
                             .toList(),
                     Thread::startVirtualThread);
             for (int transaction = 0; transaction < 9; transaction++) {

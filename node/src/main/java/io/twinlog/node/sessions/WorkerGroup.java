@@ -85,7 +85,7 @@ public final class WorkerGroup {
     }
 
     /** Whether the node hears from a leader, or a replica from its source. */
-    boolean isFollowing() {
+    public boolean isFollowing() {
         return following;
     }
 

@@ -89,6 +89,10 @@ final class RequestDispatcher {
         return stopping;
     }
 
+    boolean isInTouch() {
+        return node.workerGroup().isFollowing();
+    }
+
     /** A request counts from its start until its answer has left, or its watch has begun. */
     void countUnanswered(int change) {
         unanswered.addAndGet(change);

@@ -38,6 +38,9 @@ public final class WatchLines implements AutoCloseable {
     /** How long the watch may look for another node before the stream ends, so that its reader can look too. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** The same while the stream's own node is in touch. The nodes are then only busy, and its reader would do no better. */
+    private static final long LONGEST_BUSY_SEARCH_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private sealed interface News {}
 
     private record Event(WatchEvent event) implements News {}
@@ -78,6 +81,7 @@ public final class WatchLines implements AutoCloseable {
     private final HandOver handOver;
     private final boolean namesTables;
     private boolean endsWhenCutOff = true;
+    private BooleanSupplier isInTouch = () -> false;
     private BooleanSupplier isStopping = () -> false;
     private boolean listsRows;
 
@@ -89,6 +93,7 @@ public final class WatchLines implements AutoCloseable {
     private Version through;
     private long progressDueAt;
     private long followingAt = System.nanoTime();
+    private long inTouchAt = followingAt;
 
     private WatchLines(Watch watch, HandOver handOver, boolean announceStart, boolean namesTables) {
         this.namesTables = namesTables;
@@ -222,7 +227,8 @@ public final class WatchLines implements AutoCloseable {
     }
 
     /** For a stream that a node serves. Its client closes when that node stops, and the reader should then go to another. */
-    public WatchLines servedUntil(BooleanSupplier nodeIsStopping) {
+    public WatchLines servedBy(BooleanSupplier nodeIsInTouch, BooleanSupplier nodeIsStopping) {
+        isInTouch = nodeIsInTouch;
         isStopping = nodeIsStopping;
         return this;
     }
@@ -255,17 +261,21 @@ public final class WatchLines implements AutoCloseable {
             owesProgress = true;
         }
         if (news != null) {
-            followingAt = System.nanoTime();
+            followingAt = inTouchAt = System.nanoTime();
             handOver.written.release();
         }
         return !(event instanceof WatchEvent.Ended);
     }
 
     private boolean goesOnInSilence() {
+        long now = System.nanoTime();
         if (watch.isFollowing() || watch.isPaused()) {
-            followingAt = System.nanoTime();
+            followingAt = inTouchAt = now;
+        } else if (isInTouch.getAsBoolean()) {
+            inTouchAt = now;
         }
-        return !endsWhenCutOff || System.nanoTime() - followingAt < LONGEST_SEARCH_NANOS;
+        return !endsWhenCutOff
+                || (now - inTouchAt < LONGEST_SEARCH_NANOS && now - followingAt < LONGEST_BUSY_SEARCH_NANOS);
     }
 
     private void writeRetryable(String why, JsonGenerator out) throws IOException {
