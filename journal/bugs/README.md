@@ -352,6 +352,7 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A watch from a cluster's very start got a needless gap](a-watch-from-the-start-gets-a-needless-gap.md) | Partly fixed |
 | [A watch from a plain version gets a gap at a reset](a-plain-version-gets-a-gap-at-a-reset.md) | Partly fixed |
+| [A busy node ended an HTTP watch as if it were cut off](a-busy-node-ends-its-watches.md) | Fixed |
 | [A commit that was slow to arrive stopped a watch](a-large-commit-stops-a-distant-watch.md) | Fixed |
 | [A disk watch got a gap for changes that the change log had](a-disk-watch-skips-changes-that-are-kept.md) | Fixed |
 | [A distant watch kept leaving healthy nodes](a-distant-watch-leaves-healthy-nodes.md) | Fixed |
