@@ -103,7 +103,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
             int part = Math.min(CHUNK_BYTES, length - done);
             ByteBuf copy = channel.alloc().ioBuffer(part).writeBytes(bytes, offset + done, part);
             deferredBytes += part;
-            post.onSockets(() -> {
+            post.onSockets(copy, () -> {
                 deferredBytes -= part;
                 var _ = channel.write(copy, channel.voidPromise());
             });

@@ -1,5 +1,6 @@
 package io.twinlog.server.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
@@ -27,6 +28,14 @@ final class WorkerSlot {
     private static final int TASKS_PER_PASS = 4096;
 
     private static final int READS_PER_BATCH = 16;
+
+    /** Socket work that owns a buffer until it has run. */
+    private record Write(ByteBuf bytes, Runnable work) implements Runnable {
+        @Override
+        public void run() {
+            work.run();
+        }
+    }
 
     final AtomicInteger connections = new AtomicInteger();
     private final Queue<Runnable> tasks =
@@ -119,6 +128,11 @@ final class WorkerSlot {
             finishSocketWork();
             work.run();
         }
+    }
+
+    /** The same for work that gives a buffer to a socket. If the node stops first, the buffer is released. */
+    void onSockets(ByteBuf bytes, Runnable work) {
+        onSockets(inStolenBatch ? new Write(bytes, work) : work);
     }
 
     private void finishSocketWork() {
@@ -249,8 +263,13 @@ final class WorkerSlot {
         host.add(this);
     }
 
-    /** Closes the sockets that were between two threads when all threads ended. Each thread has closed its own. */
+    /** Closes the sockets that were between two threads when all threads ended, and drops the writes that were. Each thread has closed its own. */
     void closeStranded() {
+        while (!socketWork.isEmpty()) {
+            if (socketWork.remove() instanceof Write write) {
+                write.bytes().release();
+            }
+        }
         channels.stream()
                 .filter(Channel::isOpen)
                 .forEach(channel -> channel.unsafe().closeForcibly());
