@@ -261,7 +261,8 @@ public final class ClientCore {
             disconnect(connection, connection.welcomed() ? "it did not answer" : Connection.NO_WELCOME, null);
         } else if (connection.welcomed() && !connection.founded() && connection.localCalls == 0) {
             disconnect(connection, connection.node.problem, null);
-        } else if (longUnused && !locator.isStandby(connection)) {
+        } else if ((longUnused && !locator.isStandby(connection))
+                || (!connection.welcomed() && locator.isNeedless(connection, now))) {
             disconnect(connection, null, null);
         } else {
             if (connection.hasBecomeLate(awakeSince, now) && connection.localCalls > 0) {

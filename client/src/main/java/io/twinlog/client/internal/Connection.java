@@ -29,6 +29,9 @@ final class Connection implements Link.Listener {
 
     private static final long PAGE_BYTES_PER_MS = 64 << 10;
 
+    /** A full queue drops packets, and may drop their copies too. */
+    private static final int PASSAGES_TO_MEND_A_LOSS = 4;
+
     interface Listener {
         void onRoom(Connection connection);
 
@@ -339,9 +342,18 @@ final class Connection implements Link.Listener {
         return pingUnanswered;
     }
 
-    /** How long the node has owed an answer, beyond what its distance explains. */
+    /** How long the node has owed an answer, beyond what its distance and the queue on its link explain. */
     long silence(long now) {
-        return pingUnanswered ? lessDistance(now - lastPinged) : 0;
+        return pingUnanswered ? lessDistance(now - lastPinged) - queueAllowance() : 0;
+    }
+
+    /**
+     * A node that answers late is within reach. Detours and new connections would share its link, and their handshakes would keep
+     * that full. See journal/bugs/overfull-links-keep-no-lock-manager.md.
+     */
+    private long queueAllowance() {
+        long queued = lessDistance(node.link.delayNanos()) - Timing.SUSPECT;
+        return Math.max(0, Math.min(PASSAGES_TO_MEND_A_LOSS * queued, Timing.GIVE_UP));
     }
 
     /** The largest page of the change log that its distance calls for. Watchers of one size share their reads. */

@@ -33,6 +33,7 @@ public final class SimulatedClient implements Driver {
     private final Task task;
     private final Dice dice;
     private final List<Socket> sockets = new ArrayList<>();
+    private int detours;
 
     SimulatedClient(World world, Network network, Host host, List<Observer> observers) {
         this.observers = List.copyOf(observers);
@@ -44,6 +45,11 @@ public final class SimulatedClient implements Driver {
 
     public Task task() {
         return task;
+    }
+
+    /** How many it has begun. */
+    public int detours() {
+        return detours;
     }
 
     public List<Socket> openSockets() {
@@ -93,6 +99,7 @@ public final class SimulatedClient implements Driver {
 
     @Override
     public Link detour(String address, Link.Listener listener) {
+        detours++;
         world.trace().note("* {} takes a detour", task.host());
         return connect(address, Wire.DETOUR_MAGIC, listener);
     }

@@ -72,6 +72,28 @@ class DetourTest extends EngineScenario {
         assertThat(count(MEMORY, "a")).isEqualTo(3);
     }
 
+    /** Its answers come ever later, as behind a queue that fills. A detour would wait in that queue too, and add to it. */
+    @Test
+    void aLockManagerThatAnswersLateIsSparedTheHandshakesOfDetours() {
+        SimulatedNode manager = manager();
+        for (int round = 0; round < 20; round++) {
+            stallReplies(Math.min(100 * round, 900) * MILLISECOND, manager);
+            await(increment(db, "a", MEMORY));
+        }
+        assertThat(process().detours()).as("its detours").isZero();
+
+        cluster.runFor(3 * SECOND);
+        cluster.network().cut(client(), manager.host());
+        await(incrementWithinASecond(db));
+        assertThat(count(MEMORY, "a")).isEqualTo(21);
+    }
+
+    private void stallReplies(long nanos, SimulatedNode from) {
+        process().openSockets().stream()
+                .filter(socket -> socket.peerName().equals(from.name()))
+                .forEach(socket -> socket.otherEnd().stall(nanos));
+    }
+
     @Test
     void itGoesBackToTheDirectWay() {
         SimulatedNode manager = manager();
