@@ -198,7 +198,8 @@ public final class Probes {
     public void onLinkTrial(String from, LinkTrial order) {
         if (order.nanos() > 0) {
             ProbedPath path = peers.get(from).path;
-            path.triedBytesPerNano = Math.max(path.triedBytesPerNano, order.bytes() / (double) order.nanos());
+            double carried = order.bytes() - SlowLeaderDetector.BURST_BYTES;
+            path.triedBytesPerNano = Math.max(path.triedBytesPerNano, carried / order.nanos());
             return;
         }
         List<Peer> others =

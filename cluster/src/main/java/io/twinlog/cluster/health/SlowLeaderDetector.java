@@ -31,8 +31,11 @@ public final class SlowLeaderDetector {
     private static final int LEAST_STALLS = 6;
     private static final int LEAST_MOMENTS = 12;
 
-    /** A load that sends less than this in a trial's time fills no link. */
+    /** A load that sends less than this in a trial's time fills only the narrowest links. */
     private static final int LEAST_TRIAL_BYTES = 32 << 10;
+
+    /** A shaped link lets about this much pass at once, whatever its rate. A trial sends that on top, and does not count it. */
+    static final int BURST_BYTES = 128 << 10;
 
     public enum Symptom {
         DELAY("its network is slow", HealthReport::pathNanos),
@@ -218,14 +221,20 @@ public final class SlowLeaderDetector {
         // While entries go directly and do not queue, a successor could get by with one copy of each.
         int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers.size();
         double sent = sentPerSecond.usual(now - SLICES * intervals.slice(), Long.MAX_VALUE) / 1e9 / copies;
-        int bytes = (int) Math.min(LinkTrial.MOST_BYTES, sent * intervals.silence() / 2);
+        long trialNanos = intervals.silence() / 2;
+        int bytes = (int) Math.min(LinkTrial.MOST_BYTES - BURST_BYTES, sent * trialNanos);
+        if (bytes < LEAST_TRIAL_BYTES && context.timeouts.lateness() > intervals.patience()) {
+            // Answers take longer than a leader may be silent, so even this little may have filled the link.
+            bytes = LEAST_TRIAL_BYTES;
+            sent = bytes / (double) trialNanos;
+        }
         boolean worthIt = bytes >= LEAST_TRIAL_BYTES;
         neededBytesPerNano = worthIt ? sent : 0;
         if (worthIt && now - triedAt > intervals.quarantine() / 20) {
             triedAt = now;
             for (Peer peer : followers) {
                 peer.path.triedBytesPerNano = 0;
-                context.send(peer.seat, Lane.CONTROL, new LinkTrial(bytes, 0));
+                context.send(peer.seat, Lane.CONTROL, new LinkTrial(bytes + BURST_BYTES, 0));
             }
         }
     }

@@ -183,6 +183,29 @@ class SickMachineTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {3, 5, 9})
+    void aBurstThatIdleLinksLetPassDoesNotMoveItEither(int seats) {
+        start(seats, Sickness.NARROW_LINK);
+        cluster.nodes().forEach(node -> node.host().uplink().set(new Condition(0, 0, 1_500_000, 128 << 10)));
+        run(40 * SECOND);
+        assertThat(leaders).hasSize(1);
+    }
+
+    /** A simulated link keeps no long queue of small packets, so a growing delay stands in for that. */
+    @ParameterizedTest
+    @CsvSource({"125000, 1", "12500000, 2"})
+    void aLongQueueUnderALightLoadMovesTheLeadOnlyToAWiderLink(long othersBytesPerSecond, int expectedLeaders) {
+        SimulatedNode leader = start(5, Sickness.DELAY);
+        cluster.nodes().forEach(node -> node.host().uplink().set(new Condition(0, 0, othersBytesPerSecond, 128 << 10)));
+        for (long millis = 50; millis <= 600; millis += 50) {
+            leader.host().uplink().set(Condition.delayed(millis * MILLISECOND));
+            run(100 * MILLISECOND);
+        }
+        run(15 * SECOND);
+        assertThat(leaders).hasSize(expectedLeaders);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLeadLeavesAMachineThatDropsOnlyFullPackets(boolean incoming) {
         SimulatedNode sick = start(5, Sickness.DELAY);

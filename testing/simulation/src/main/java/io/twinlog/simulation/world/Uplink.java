@@ -4,9 +4,14 @@ package io.twinlog.simulation.world;
 public final class Uplink {
     /**
      * @param loss the share of messages that have to be sent again, and hold up those behind them on their connection
+     * @param burstBytes what passes at once after a quiet spell, as through a token bucket
      */
-    public record Condition(long delay, double loss, long bytesPerSecond) {
+    public record Condition(long delay, double loss, long bytesPerSecond, long burstBytes) {
         public static final Condition PERFECT = new Condition(0, 0, Long.MAX_VALUE);
+
+        public Condition(long delay, double loss, long bytesPerSecond) {
+            this(delay, loss, bytesPerSecond, 0);
+        }
 
         public static Condition delayed(long delay) {
             return new Condition(delay, 0, Long.MAX_VALUE);
@@ -60,9 +65,10 @@ public final class Uplink {
      * but a large transfer keeps most of itself in its own socket, so a single packet waits only so long. */
     long carry(long bytes) {
         carriedBytes += bytes;
-        busyUntil = Math.max(busyUntil, world.now()) + bytes * Time.SECOND / condition.bytesPerSecond();
+        long burst = condition.burstBytes() * Time.SECOND / condition.bytesPerSecond();
+        busyUntil = Math.max(busyUntil, world.now() - burst) + bytes * Time.SECOND / condition.bytesPerSecond();
         boolean lost = condition.loss() > 0 && dice.chance(condition.loss());
-        long wait = busyUntil - world.now();
+        long wait = Math.max(0, busyUntil - world.now());
         return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE))
                 + condition.delay()
                 + (lost ? dice.between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
