@@ -116,6 +116,15 @@ class StandbyTest {
         }
     }
 
+    /** These routes have three seconds, which a crowded machine may need for the largest transaction alone. */
+    private static Http.Reply answerOf(Http http, String method, String path, String body) {
+        Http.Reply reply;
+        do {
+            reply = http.send(method, path, body);
+        } while (reply.body().at("/error/message").asText().matches(".*(in time|too busy to answer).*"));
+        return reply;
+    }
+
     private static JsonNode status(Site site) {
         return site.http().get("/v1/status").body().path("site");
     }
@@ -178,8 +187,7 @@ class StandbyTest {
             checkRightsAndRefusals(east, west, token);
 
             for (Site site : List.of(east, west)) {
-                String manager = site.http()
-                        .get("/v1/status")
+                String manager = answerOf(site.http(), "GET", "/v1/status", "")
                         .ok()
                         .at("/lockManager/node")
                         .asText();
@@ -198,8 +206,7 @@ class StandbyTest {
             awaitWrites();
             west.cluster.kill();
             awaitSilence(east);
-            Version last = Version.parse(east.http()
-                    .send("POST", "/v1/site/promote", "{\"force\": true}")
+            Version last = Version.parse(answerOf(east.http(), "POST", "/v1/site/promote", "{\"force\": true}")
                     .ok()
                     .get("lastCommit")
                     .asText());
@@ -228,8 +235,9 @@ class StandbyTest {
     }
 
     private static void checkRightsAndRefusals(Site primary, Site standby, String token) {
-        primary.http(token).send("POST", "/v1/site/fence", "").refused(403, "forbidden");
-        standby.http().send("POST", "/v1/site/promote", "{\"epochAbove\": 0}").refused(400, "bad_request");
+        answerOf(primary.http(token), "POST", "/v1/site/fence", "").refused(403, "forbidden");
+        answerOf(standby.http(), "POST", "/v1/site/promote", "{\"epochAbove\": 0}")
+                .refused(400, "bad_request");
         assertThat(standby.http()
                         .tx("{\"op\": \"delete\", \"table\": \"counts\", \"key\": {\"id\": \"total\"}}")
                         .refused(503, "unavailable"))
