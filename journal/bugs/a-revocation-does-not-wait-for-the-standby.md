@@ -15,6 +15,7 @@ Reading the code showed two more ways: a standby that `start` had replaced kept 
 | **The command asks in the primary's record, and the link answers** | The link has both sites' tokens already. It asks each seat and recorded holder of the standby |
 
 **Fix.** The last option. `standby forget` ends the wait for a lost site, and `start` replaces no standby until then. `credentials holders` and `forget` now work at a standby.
+`start` drops the record of a site's replicas with its tables, so it refuses while there are any.
 An era at a standby holds its credentials, and the first round that catches up ends the hold.
 
 **Cost.** Two more disk commits at the primary for each revocation. A standby reads one empty range in each round.

@@ -4,6 +4,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
+import io.twinlog.transactions.site.Holder;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -38,6 +39,9 @@ public final class Sites {
             long standbyEpoch = Generations.start(Math.max(own.generation(), theirs.generation()) | 1);
             return standby.schema()
                     .thenAccept(schema -> checkEmpty(schema, discards))
+                    .thenCompose(_ -> standby.holders())
+                    .thenAccept(
+                            holders -> checkAllAreSeats(holders, standby.db().seats()))
                     .thenCompose(_ -> primary.asIn(theirs)
                             .ask(new SiteRequest.Pair(own.record().siteId(), standbyEpoch)))
                     .thenCompose(_ -> enlist(standby, own, theirs));
@@ -76,6 +80,17 @@ public final class Sites {
         if (!discards && !names.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.failure(
                     "this site has tables, such as " + names.getFirst() + ", and would lose them all. Give --discard");
+        }
+    }
+
+    /** The record of the others goes with the tables, and no revocation would wait for them. */
+    private static void checkAllAreSeats(List<Holder> holders, List<String> seats) {
+        List<Holder> others =
+                holders.stream().filter(node -> !seats.contains(node.address())).toList();
+        if (!others.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "this site has read replicas or former seats: " + others
+                            + ". Stop them until it is the standby. If they no longer run, say so with 'twinlog credentials forget NODE'");
         }
     }
 

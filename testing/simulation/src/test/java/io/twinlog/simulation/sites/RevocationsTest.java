@@ -104,6 +104,10 @@ class RevocationsTest {
         replica.kill();
         assertThat(obstacleAt(east)).contains("no word from " + replica.name());
 
+        assertThatThrownBy(() -> pair.await(Sites.start(pair.site(west), pair.site(east), true)))
+                .as("a new copy, which would lose the record of it")
+                .hasMessageContaining("read replicas");
+
         List<Holder> holders = pair.await(pair.site(west).holders());
         assertThat(holders)
                 .containsExactly(new Holder(replica.name(), replica.seat().address()));
