@@ -6,15 +6,18 @@ import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ final class LossFeed {
 
     private final Broker broker;
     private final Checkpoint checkpoint;
+    private final UndoneRights undone;
     private final List<Watch> watches = new ArrayList<>();
     private long savedAtNanos;
 
@@ -42,7 +46,8 @@ final class LossFeed {
     private Losses taken = new Losses();
     private @Nullable Version takenThrough;
 
-    LossFeed(Broker broker) {
+    LossFeed(Broker broker, UndoneRights undone) {
+        this.undone = undone;
         this.broker = broker;
         this.checkpoint = new Checkpoint(broker);
         taken.enforced.complete(true);
@@ -63,14 +68,22 @@ final class LossFeed {
     /** Gives the same ones until they are {@link Losses#enforced}. */
     Losses take() {
         follow();
+        Consumer<Losses> ofASwitch = undone.isDueAt(through()) ? undone.judge() : _ -> {};
         synchronized (this) {
+            ofASwitch.accept(gathering);
+            undone.onProgress(through());
             if (taken.enforced.isDone()) {
                 taken = gathering;
                 gathering = new Losses();
-                takenThrough = Collections.min(progress.through.values());
+                // The checkpoint must not pass a switch that has yet to be judged.
+                takenThrough = undone.isDueAt(through()) ? null : through();
             }
             return taken;
         }
+    }
+
+    private synchronized Version through() {
+        return Collections.min(progress.through.values());
     }
 
     /** Moves the checkpoint past the losses that were taken last. It does not wait, since an older one only closes them again. */
@@ -98,27 +111,40 @@ final class LossFeed {
         stop();
         broker.readyToResume().join();
         Version after = missesChanges ? null : checkpoint.load().join().orElse(null);
+        Version now = broker.db().reads().version();
+        Version start = after == null ? now : after;
         synchronized (this) {
+            undone.onNewFeed(start, now);
+            List.of(broker.tableOfUsers(), broker.tableOfPolicies())
+                    .forEach(table -> reached.through.put(table, start));
             progress = reached;
             takenThrough = null;
             if (after == null) {
                 gathering.noteGap();
             }
         }
-        watch(broker.tableOfUsers(), after, reached, Losses::noteUser);
-        watch(broker.tableOfPolicies(), after, reached, Losses::notePolicy);
+        watch(broker.tableOfUsers(), start, reached, Losses::noteUser);
+        watch(broker.tableOfPolicies(), start, reached, Losses::notePolicy);
     }
 
-    private void watch(
-            String table, @Nullable Version after, Progress reached, BiConsumer<Losses, WatchEvent.Change> note) {
+    private void watch(String table, Version after, Progress reached, BiConsumer<Losses, WatchEvent.Change> note) {
         Twinlog db = broker.db();
         Watch watch = db.watch(table, List.of(), after, event -> {
             synchronized (this) {
                 if (event instanceof WatchEvent.Changes batch) {
-                    batch.changes().forEach(change -> note.accept(gathering, change));
+                    for (WatchEvent.Change change : batch.changes()) {
+                        note.accept(gathering, change);
+                        undone.onChange(change, note);
+                    }
                     reached.through.put(table, batch.through());
                 } else if (event instanceof WatchEvent.Gap gap) {
-                    gathering.noteGap();
+                    Version through = Objects.requireNonNull(reached.through.get(table));
+                    if (Generations.isSwitch(through, gap.resumesAfter())) {
+                        // If changes were missed as well, a second gap follows.
+                        undone.onSwitch(through);
+                    } else {
+                        gathering.noteGap();
+                    }
                     reached.through.put(table, gap.resumesAfter());
                 } else if (event instanceof WatchEvent.Ended) {
                     reached.hasEnded = true;
@@ -126,9 +152,6 @@ final class LossFeed {
             }
         });
         watches.add(watch);
-        synchronized (this) {
-            reached.through.putIfAbsent(table, watch.start());
-        }
     }
 
     private void stop() {

@@ -45,6 +45,10 @@ final class Losses {
         }
     }
 
+    void noteEnded(String user) {
+        users.add(user);
+    }
+
     void noteNarrowed(Subject subject) {
         narrowed.add(subject);
         concernsAGroup |= subject.asUser().isEmpty();

@@ -1,5 +1,7 @@
 package io.twinlog.agent;
 
+import static io.twinlog.agent.RabbitMqTopics.ANY_CLIENT;
+
 import io.twinlog.agent.RabbitMqManagement.Connected;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Login;
@@ -25,9 +27,6 @@ final class RabbitMqConnections implements AutoCloseable {
     /** Few enough that a loss does not wait for them. */
     private static final int INHERITED_OF_A_ROUND = 2048;
 
-    /** Without one, the rules that have {@code %c} would not apply. */
-    private static final String ANY_CLIENT = "any";
-
     private final Broker broker;
     private final RabbitMqManagement management;
     private final RabbitMqTopics topics;
@@ -42,11 +41,16 @@ final class RabbitMqConnections implements AutoCloseable {
     /** Those from before this agent started, until it has looked at their names. */
     private final Set<Connected> inherited = ConcurrentHashMap.newKeySet();
 
-    RabbitMqConnections(Broker broker, RabbitMqManagement management, RabbitMqTopics topics, Runnable onLosses) {
+    RabbitMqConnections(
+            Broker broker,
+            RabbitMqManagement management,
+            RabbitMqTopics topics,
+            UndoneRights undone,
+            Runnable onLosses) {
         this.broker = broker;
         this.management = management;
         this.topics = topics;
-        this.feed = new LossFeed(broker);
+        this.feed = new LossFeed(broker, undone);
         this.onLosses = onLosses;
     }
 

@@ -44,6 +44,7 @@ final class RabbitMqRules implements AutoCloseable {
     private final RabbitMqSweeper sweeper;
     private final RabbitMqConnections connections;
     private final RabbitMqIds ids;
+    private final UndoneRights undone;
     private final Set<String> vhosts;
     private final String exchange;
 
@@ -52,12 +53,13 @@ final class RabbitMqRules implements AutoCloseable {
         this.vhosts = settings.vhosts();
         this.exchange = settings.exchange();
         this.management = new RabbitMqManagement(settings.api());
-        this.topics = new RabbitMqTopics(broker, vhosts);
+        this.undone = new UndoneRights(broker);
+        this.topics = new RabbitMqTopics(broker, vhosts, undone::onAnswer);
         this.lastUsers = new LastUsers(broker);
         this.sessions = new RabbitMqSessions(management, topics, exchange);
         this.sharing = new RabbitMqSharing(management, topics);
         this.sweeper = new RabbitMqSweeper(sessions, lastUsers, sharing);
-        this.connections = new RabbitMqConnections(broker, management, topics, sweeper::sweepSoon);
+        this.connections = new RabbitMqConnections(broker, management, topics, undone, sweeper::sweepSoon);
         this.ids = new RabbitMqIds(broker, tables, lastUsers, topics, sessions);
     }
 
@@ -128,6 +130,7 @@ final class RabbitMqRules implements AutoCloseable {
                     Set<String> roles = login.roles()
                             .orElseThrow(() -> new Denied(Denied.Reason.BAD_USER, Cause.USER_CHANGED.description()));
                     require(hasId, Denied.Reason.ID_IN_USE, Cause.ID_IN_USE);
+                    undone.onAnswer(login);
                     return Stream.concat(Stream.of(ALLOW), TAGS.stream().filter(roles::contains))
                             .collect(Collectors.joining(" "));
                 });

@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says which routing keys a user has. That also depends on other users, whose names and {@code $} topics a key could reach. */
 final class RabbitMqTopics {
+    /** Without one, the rules that have {@code %c} would not apply. */
+    static final String ANY_CLIENT = "any";
+
     private static final CompletableFuture<Boolean> YES = CompletableFuture.completedFuture(true);
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
 
@@ -30,8 +34,11 @@ final class RabbitMqTopics {
 
     private final Set<String> vhosts;
 
-    /** @param vhosts those that tenants share */
-    RabbitMqTopics(Broker broker, Set<String> vhosts) {
+    /**
+     * @param vhosts those that tenants share
+     * @param onChanged gets each followed user whose rights may be new
+     */
+    RabbitMqTopics(Broker broker, Set<String> vhosts, Consumer<Login> onChanged) {
         this.logins = broker.logins();
         this.broker = broker;
         this.dottedNames = new DottedNames(broker);
@@ -53,6 +60,7 @@ final class RabbitMqTopics {
         this.followed = new FollowedUsers(
                 logins,
                 login -> {
+                    onChanged.accept(login);
                     var _ = prepareFor(login);
                 },
                 dottedNames::onShorterName);
@@ -99,7 +107,7 @@ final class RabbitMqTopics {
      */
     boolean inherit(RabbitMqManagement.Connected connected) {
         FollowedUsers.User user = user(connected.user()).join();
-        Rights rights = user.login().rightsAs("any");
+        Rights rights = user.login().rightsAs(ANY_CLIENT);
         return user.login().roles().isPresent()
                 && Stream.of(rights.publish(), rights.subscribe())
                         .anyMatch(own -> !allowedTo(user, rights, own, connected.vhost())
@@ -129,7 +137,7 @@ final class RabbitMqTopics {
 
     /** Reads now what later questions will need, since they may come in an outage. */
     CompletableFuture<?> prepareFor(Login login) {
-        Rights rights = login.rightsAs("any");
+        Rights rights = login.rightsAs(ANY_CLIENT);
         return CompletableFuture.allOf(
                 dottedNames.isWithinAnother(rights.tenant()),
                 dollarRules.all(),

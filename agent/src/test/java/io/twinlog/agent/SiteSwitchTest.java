@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.Login;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.Resumption;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
@@ -20,7 +22,9 @@ import io.twinlog.standby.Sites;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,10 +38,13 @@ class SiteSwitchTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
     private static final byte[] PASSWORD = "key".getBytes(UTF_8);
+    private static final String HASH = PasswordHash.of(PASSWORD, 0).text();
 
     private List<LocalCluster> clusters;
     private Site east;
     private Site west;
+    private Twinlog linked;
+    private CompletableFuture<?> link;
 
     @BeforeEach
     void pair(@TempDir Path folder) {
@@ -49,7 +56,8 @@ class SiteSwitchTest {
         BrokerTables.create(east.db(), "mqtt").join();
         putUser(east, "ada");
         Sites.start(west, east, false).join();
-        var _ = new Link(east, west, new SiteNodes(), _ -> {}).run();
+        linked = clusters.getFirst().client().timeout(PATIENCE).connect();
+        link = new Link(new Site(linked), west, new SiteNodes(), _ -> {}).run();
         while (!west.look().join().is(Phase.FOLLOWING)) {
             Waiting.sleep(BETWEEN_LOOKS);
         }
@@ -57,13 +65,17 @@ class SiteSwitchTest {
 
     @AfterEach
     void stop() {
+        linked.close();
         List.of(east, west).forEach(site -> site.db().close());
         clusters.forEach(LocalCluster::close);
     }
 
     private static void putUser(Site site, String name) {
-        String hash = PasswordHash.of(PASSWORD, 0).text();
-        site.db().put("mqtt_users", with("name", name).and("keyHash", hash).and("enabled", true));
+        site.db().put("mqtt_users", user(name));
+    }
+
+    private static Columns user(String name) {
+        return with("name", name).and("keyHash", HASH).and("enabled", true);
     }
 
     private Broker openBroker() {
@@ -98,28 +110,53 @@ class SiteSwitchTest {
         }
     }
 
+    private static void awaitLoss(LossFeed feed, String user, List<Losses> all) {
+        do {
+            Waiting.sleep(BETWEEN_LOOKS);
+            all.add(enforce(feed));
+        } while (!all.getLast().end(user));
+    }
+
     @Test
-    @KnownBug(journal = "a-switch-can-close-devices", failsWith = "RabbitMQ closes")
-    void aForcedSwitchThatUndidNothingLeavesRabbitMqsConnections() {
+    void aForcedSwitchClosesOnlyThoseOfRabbitMqsConnectionsWhoseRightsItUndid() {
         try (Broker broker = openBroker()) {
-            LossFeed feed = new LossFeed(broker);
-            putUser(east, "bob");
+            UndoneRights undone = new UndoneRights(broker);
+            LossFeed feed = new LossFeed(broker, undone);
             // A new feed begins with a gap.
             var _ = enforce(feed);
-            while (west.db().staleReads().get("mqtt_users", with("name", "bob")).isEmpty()) {
+            List.of("bob", "cat", "mark").forEach(name -> putUser(east, name));
+            while (west.db()
+                    .staleReads()
+                    .get("mqtt_users", with("name", "mark"))
+                    .isEmpty()) {
                 Waiting.sleep(BETWEEN_LOOKS);
             }
+            linked.close();
+            link.handle((_, _) -> true).join();
+            east.db().put("mqtt_users", user("cat").and("roles", "administrator"));
+            putUser(east, "dan");
+            east.db().delete("mqtt_users", with("name", "mark"));
+            awaitLoss(feed, "mark", new ArrayList<>());
+            putUser(east, "fay");
+            for (String user : List.of("ada", "fay")) {
+                Login login = broker.logins().open(user, PASSWORD, null, () -> {});
+                assertThat(login.verdict().join()).isEqualTo(Login.Verdict.ACCEPTED);
+                undone.onAnswer(login);
+                broker.logins().end(login);
+            }
+
             clusters.getFirst().kill();
             west.promote(true, 0).join();
             west.db().delete("mqtt_users", with("name", "bob"));
 
-            Losses losses = enforce(feed);
-            for (; !losses.end("bob"); losses = enforce(feed)) {
-                Waiting.sleep(BETWEEN_LOOKS);
-            }
-            assertThat(losses.end("ada"))
-                    .as("RabbitMQ closes ada's connections")
-                    .isFalse();
+            List<Losses> all = new ArrayList<>();
+            awaitLoss(feed, "bob", all);
+            all.add(enforce(feed));
+            assertThat(Stream.of("ada", "cat", "dan", "fay")
+                            .filter(user -> all.stream()
+                                    .anyMatch(losses -> losses.end(user)
+                                            || losses.formerMembershipOf(user).isPresent())))
+                    .containsExactly("cat", "dan", "fay");
         }
     }
 }

@@ -145,6 +145,10 @@ public final class Login extends Chain<Login> {
         return kind != Kind.PASSWORD_ONCE && kind != Kind.SAME_HASH && kind != Kind.ENABLED && kind != Kind.OBSERVER;
     }
 
+    public String user() {
+        return user;
+    }
+
     /** Fails if Twinlog does not answer, or the password cannot be checked now. */
     public CompletableFuture<Verdict> verdict() {
         return verdict;

@@ -142,7 +142,8 @@ public final class Logins implements AutoCloseable {
 
     /** Checks a login that has ended once more. Its password is hashed only if the row has lost the hash that accepted it. */
     public Login followAgain(Login ended) {
-        Login again = new Login(Kind.PASSWORD_ONCE, ended.user, ended.password, ended.clientId, () -> {});
+        Kind kind = ended.kind == Kind.OBSERVER ? Kind.OBSERVER : Kind.PASSWORD_ONCE;
+        Login again = new Login(kind, ended.user, ended.password, ended.clientId, () -> {});
         again.match = Optional.ofNullable(ended.grant).map(Login.Grant::hash).orElse(null);
         return begin(again);
     }
@@ -190,6 +191,11 @@ public final class Logins implements AutoCloseable {
             heardThrough = version;
             quietSince = Objects.requireNonNullElse(quietSince, version);
         });
+    }
+
+    /** No login has had rights from a later version. */
+    public Version readThrough() {
+        return BinaryOperator.<Version>maxBy(Version::compareTo).apply(latestRead.get(), heardThrough);
     }
 
     /** For the {@link Resumption} of a login that has not been revoked. */
