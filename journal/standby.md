@@ -88,3 +88,16 @@ On loopback, beside a wave of 3,000 a second and 300 disk writes, three runs eac
 | `promote --force`, with the command's start | 0.8, 1.2 and 1.2 s |
 | `switch`, the same | 1.9, 4.3 and 5.8 s. The first had no pause before the reset |
 | The wave's longest gap in that switch | 0.7, 1.4 and 1.5 s, with no wrong answer |
+
+## With Artemis and RabbitMQ
+
+One run by hand, on loopback: two sites of three nodes, two Artemis brokers with the plugin, and RabbitMQ with an agent. Each broker had 200 subscribed devices of one user. There were two planned switches and then a forced one.
+
+| after each switch | |
+| --- | --- |
+| Devices that stayed connected, and got a message | 600 of 600 |
+| One new login at each broker in turn, once the command had returned | 85, 76 and 123 ms for all three |
+| A user was disabled | Its devices were closed at all three brokers when looked at 3 s later |
+| A client ID moved between the Artemis brokers | The older connection was closed |
+
+The forced switch undid the making of a user. All nine of its devices were closed. Shared queues, stored sessions and TLS were not part of the run.
