@@ -108,9 +108,9 @@ final class StandbyCommand {
 
         @Override
         int run(Site own, Site other) throws IOException {
-            if (oldBackups.isEmpty()
-                    && !hasNoOldBackups
-                    && !other.look().join().record().wasEverPaired()) {
+            // This fails below feature level 7, where the backups must stay readable to the older release.
+            boolean wasEverPaired = other.look().join().record().wasEverPaired();
+            if (oldBackups.isEmpty() && !hasNoOldBackups && !wasEverPaired) {
                 throw ErrorCode.BAD_REQUEST.failure(
                         "after a switch, a backup from before now would restore to a lower epoch than clients have seen."
                                 + " Have the primary's backups marked with --old-backups PATH, or give --no-old-backups");
