@@ -6,6 +6,6 @@
 
 **Fix.** The 250 ms begin once the log is applied and no commit is unsettled. After 5 s the fence holds anyway, and a watch may then get a gap, as at any reset.
 
-**Cost.** A switch away from slow disks takes a few flushes longer.
+**Cost.** A switch away from slow disks takes a few flushes longer, and [can pass its timeout](a-switch-from-slow-disks-times-out.md).
 
-**Test.** `SlowFenceTest`. Two of its six seeds failed before.
+**Test.** `SlowFenceTest`. Two of its six seeds failed before. On real nodes, none of 6 switches at 500 to 700 ms now gave a gap.
