@@ -299,6 +299,7 @@ A bug that touches several parts stands under one of them.
 | [A flood that began alone was not paced](a-flood-that-begins-alone-is-not-paced.md) | Fixed |
 | [A full disk filled the heap over many failovers](d5-full-disk-fills-the-heap.md) | Fixed |
 | [A long log filled the heap at each start](d5-long-log-fills-the-heap.md) | Fixed |
+| [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Fixed |
 | [A program full of keyed records froze the lock manager](n-a-program-of-records-freezes-a-node.md) | Fixed |
 | [A read of rows with added columns filled the heap](n2-added-defaults-fill-the-heap.md) | Fixed |
 | [A transaction's own range locks deposed the lock manager](own-range-locks-depose-the-lock-manager.md) | Fixed |
@@ -456,8 +457,12 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
+| [A refused start marks the backups](a-refused-start-marks-backups.md) | Open |
+| [A revocation names seats of the standby that have obeyed](a-revocation-names-standby-seats-that-obeyed.md) | Open |
+| [A switch from slow disks times out](a-switch-from-slow-disks-times-out.md) | Open |
+| [A switch of sites can close devices](a-switch-can-close-devices.md) | Partly fixed |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
+| [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |
 | [A revocation did not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Fixed |
