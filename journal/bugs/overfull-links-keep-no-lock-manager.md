@@ -1,11 +1,10 @@
 # Links that clients overfill keep no lock manager
 
-**Open in part.** A queue that fills no longer causes elections. What is left is at the end.
+**Open in part.** A queue that fills no longer causes elections, detours or a hand-over. At 1 Mbit/s commits still stop, as the end says.
 
 **Found by** `twinlog faults all-narrow --tls --nodes 5 --rate 500 --recorded-rate 100 --devices 5000 --users 1000 --seed 245563618699089`.
-At 8,000 a second, where the links get 12 Mbit/s, one run passed before these fixes, and one failed after them.
 
-**How it showed.** Every link is narrowed to 1 Mbit/s, which is several times less than the watchers, agents and backups alone need. Within a second another node led the disk log, and there were six more elections in 10 s. No answer was wrong.
+**How it showed.** Every link is narrowed to 1 Mbit/s, which is far less than the load needs. Within a second another node led the disk log, and there were six more elections in 10 s. No answer was wrong.
 
 **Cause.** The lock manager's link queues a second's worth within half a second, and then drops packets. Every wait was sized by what had been learnt a round trip or two earlier. Logging each node's probes showed four ways to lose the lead:
 
@@ -23,11 +22,40 @@ At first that released them altogether. The old leader then stood first and won,
 
 **Tests.** `NarrowLinksTest.aQueueThatFillsAtOnceAndThenOverflowsCausesNoElection`.
 
+## What filled the link
+
+The first guess was the clients' answers and watches, which called for a limit on all that a node sends them. `ss -ti` on the lock manager, every 2 s, showed that to be wrong.
+
+| of its 125 KB a second | before the two fixes below | after |
+| --- | --- | --- |
+| Clients' own connections | 3 to 18 KB | 3 to 17 KB |
+| Connections from other nodes | 92 to 139 of them, taking 31 to 69 KB | 14 to 33, taking up to 9 KB |
+| Its connections to other nodes | 8 to 51 KB | 17 to 114 KB |
+
+**Detours.** A client took a ping that was 100 ms late for a cut, and opened a [detour](../detours.md) every 400 ms. Each cost the lock manager a TLS handshake and the schema, about 6 KB, on the same full link.
+Now a connection's silence counts only beyond four times the delay that its last answers had over 100 ms, and at most 3 s more. A detour that has no welcome yet is closed once the direct way answers.
+The cost is that a client which has just had late answers finds a real cut up to 3 s later.
+
+**A hand-over to an equally narrow link.** It came 4 s after the narrowing, in both runs. A load of under 160 KB a second brought no trial of the followers' links, and a shaped link lets the first 128 KB of a trial pass at once.
+Now a trial sends that much on top and does not count it, and a light load has one too if answers take over 400 ms. A link that allows a larger burst still looks wider than it is.
+
+**Tests.** `DetourTest.aLockManagerThatAnswersLateIsSparedTheHandshakesOfDetours`, `SickMachineTest.aBurstThatIdleLinksLetPassDoesNotMoveItEither` and `aLongQueueUnderALightLoadMovesTheLeadOnlyToAWiderLink`. Each has a case that fails without its fix.
+
+Five nodes on a busy machine, one run for each row. The two fixes were not tried apart.
+
+| `all-narrow` | result |
+| --- | --- |
+| 500 a second with TLS, before | Failed, with 4 lock managers in 80 s. The memory log stood for 31 s. A second run had 8 in 130 s |
+| The same, after | The lead stayed for the 43 s that were run. Each log stood for up to 13 s |
+| 500 a second without TLS, after | **Failed.** The lead stayed for all 180 s, but the disk log stood for 173 s and the memory log for 18 s. Four calls in five failed |
+| 8,000 a second on 12 Mbit/s, after | Passed, with 2,873 commits a second and a longest gap of 204 ms. `narrow-link` and `detour` passed in the same run |
+
 ## What is left
 
-- **The command above still fails.** In its last run nobody stood for 44 s. But the leader found its own network slow, and tried to hand over, since its followers' idle links look better. The memory log then committed nothing for 33 s, most calls failed, and at last the leader stepped down.
-  The log's few connections share the link equally with dozens of the clients'. Nothing puts the log first, and that needs a limit on all that a node sends to clients. That run was before connections were reset, and before the leader allowed for stalls.
-- **At 12 Mbit/s the leader handed over once, after 3 s,** and no call failed. The links' token buckets let 128 KB pass at once, which is half of such a trial of a follower's link or more, so the followers may look twice as wide as they are.
-  That is a guess, and two runs on a busy machine cannot show whether the fixes made it likelier.
+- **At 1 Mbit/s the logs overfill the link by themselves, and one can stand for as long as that lasts.** The memory log's window is never under 64 KiB, and goes to four followers, while the link queues 134 KB. Up to 1.5 MB then waited in the leader's sockets, and its connections were given up and made again.
+  Why the disk log lost out altogether was not traced. Before, the elections ended such a stall, though little committed between them.
+  The runner also gets no status within its second, so the scenario outlasts the calls' deadlines. A fix must keep the queue short: a window that shrinks with the delay and covers both logs, and an examination that sends less. The followers, which carry little else, sent 60 KB a second or more.
+  No test in the simulator shows this, since its links never drop what they cannot queue.
+- **`twinlog faults all`** has not been run since these fixes.
 - **The first stall of all links that lasts over 0.6 s ends the registration.** For that long it cannot be told from a cut between the lock manager and the other nodes, in which its clients must be sent away soon.
   `FalteringZoneTest.soItDoesWhenTheyStallForLongerThanALeaderMayBeSilent` is expected to fail.
