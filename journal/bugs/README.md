@@ -460,7 +460,7 @@ A bug that touches several parts stands under one of them.
 | [A refused start marks the backups](a-refused-start-marks-backups.md) | Open |
 | [A revocation names seats of the standby that have obeyed](a-revocation-names-standby-seats-that-obeyed.md) | Open |
 | [A switch from slow disks times out](a-switch-from-slow-disks-times-out.md) | Open |
-| [A switch of sites can close devices](a-switch-can-close-devices.md) | Partly fixed |
+| [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
