@@ -1,5 +1,9 @@
 # Where the time goes at full size
 
+**Result.** Nine machines held 100 million devices through a failover, a lost zone and rejoins, with no wrong answer in three runs. They mostly wait: for commits, and for their hosts.
+The lost zone was furthest from its limit, at 579 s against 65. It took 243 s in the second run, but the hosts had changed too. Switched within one run, the new delivery gains 28% while a zone is down, and nothing that showed with nine nodes up.
+**With the final code, only the rate flat out is within twice its limit.** Slow followers [fell out of the log](#a-slow-follower-falls-out), which is an open bug.
+
 ## The question
 
 The target is nine voters with TLS in three zones, holding 100 million devices. That is 250 GiB of nodes, so one machine has held only three of them, with no network between.
@@ -38,7 +42,7 @@ One run of a5467295. It ended with `verify` and the check of every row. No call 
 | Flat out, for 20 s | 227,000 a second | 670,000 | 11.9 µs a call, on eight cores | The same | | 81 / 366 |
 | The lock manager is killed at 170,000 a second | No commit for 287 ms | 7 ms | Four round trips: the death, the vote, the registration and a call | They follow the new one after 0.18, 0.21, 0.21 | The slowest call took 451 ms | 168 / 423 in the worst second |
 | That node rejoins, at 60,000 | 135 s | 61 s | 24.7 GB at the 405 MB/s that its two neighbours could send it | 135 | | 12 / 24 in the median second; p99 575 in the worst |
-| The lock manager's zone and three brokers are cut off: 40 million calls beside the 60,000 | **579 s**, and no commit for 398 ms | 65 s | What 670,000 a second leave beside the wave | 580, 580, 580 | 374, 506, 579 | **389 / 9,028** |
+| The lock manager's zone and three brokers are cut off: 40 million calls beside the 60,000 | **579 s**, and no commit for 398 ms | 65 s | What 670,000 a second leave beside the wave | All six within 1 s of the end | 374, 506, 579 | **389 / 9,028** |
 | The zone's three nodes rejoin together | 244 s | 89 s | 74 GB from five followers at 167 MB/s | 244.1, 244.5, 244.5 | | 38 / 108 in the median second; p99 11,338 in the worst |
 
 | percent of the cores | computing | sending | pages | disk | waiting for the host | idle | the loop runs / waits for messages / waits for its workers | mean commit, ms |
@@ -60,7 +64,7 @@ One run of a5467295. It ended with `verify` and the check of every row. No call 
 
 **The machines mostly waited, and for each other.** No machine worked for half of its time. Under overload a commit took 30 to 35 ms where the network needs 2, and the lock manager let no more calls in meanwhile.
 
-**Why the last were last.** There is no tail of machines, since all apply one log and none fell a second behind. A slow machine shows in everybody's time instead.
+**Why the last were last.** There is no tail of machines, since all apply one log and in the load none fell over 2 s behind. A slow machine shows in everybody's time instead.
 
 | phase | who set the pace |
 | --- | --- |
@@ -68,7 +72,116 @@ One run of a5467295. It ended with `verify` and the check of every row. No call 
 | Wave | The driver's machine lost 45% to its host. Of the median 17.6 ms, a commit is under 6 |
 | Kill | All followed the new lock manager within 50 ms of each other. Its threads then waited 1.2 s a second for a core, though 2.5 cores were idle, since these guests' scheduler packs threads together |
 | Rejoin | One of the two sources lost 32% to its host, and its loop ran for 80% of the time. The stripes keep step |
-| Lost zone | A commit needs four of the five followers, and rotation adds its relay's stalls. The lock manager had 31% steal, and its sweep of the dead brokers' rows stopped the workers about 230 times a second or more |
+| Lost zone | A commit needs four of the five followers, and rotation adds its relay's stalls. The lock manager had 31% steal, and most of its loop's waits for the workers were for the sweep of the dead brokers' rows |
 | Three rejoin | They ended within 1.2 s of each other, so their shared sources set the pace. Two of those lost 45% and 36% |
 
 The commits of 30 ms raise a second question: is it the way that entries travel, or the window? Another nine machines, with few devices, switch each of them within one run.
+
+## What each change gains
+
+Those nine had the same size. Trial builds changed their setting by the clock, with 24,000 calls open, so each cell is a mean of single seconds of one run. The seconds vary by a third either way. Each run ended with a clean check of the tables.
+
+| flat out over two million devices, thousand a second (the worst second) | nine nodes | nine, in another run | a zone is down |
+| --- | --- | --- | --- |
+| As it was: rotation | 452 (370) | 413 (246) | 248 (134) |
+| Rotation, and a window of 4 MiB | 480 (352) | 473 (247) | 344 (181) |
+| Rotation, and a window that covers recent stalls | | 450 (309) | 445 (286) |
+| Always by rack | 462 (346) | 410 (281) | 424 (75) |
+| By rack, 4 MiB | 492 (367) | 420 (252) | 505 (367) |
+| By rack, covering stalls | | 414 (322) | 478 (347) |
+| To all eight directly | 321 (90) | | |
+
+**The guess that rotation slows all nine was wrong**, on these machines at least. It costs much once a zone is down, when a commit has one follower to spare and each relay's stall stops it.
+
+| option | verdict |
+| --- | --- |
+| Never rotate across racks | A narrow link would carry a quarter, and [three cores lose an eighth](latency-at-high-rates.md#four-copies-or-one) |
+| Tell the cause from the queue | A stalling host and a narrow link both make slow commits, and `NarrowLink` takes one for the other |
+| A fixed large window | Calls would wait in the log, where no deadline drops them |
+| Cover stalls in rotation too | Relays on full links commit in bursts, so the queue grew past `FlowTest`'s 20 entries |
+| **Try both ways under overload, and keep the better** (`DeliveryContest`) | Chosen. The loser gets 0.4 s after 0.8, and then ever more seldom, down to once in 13 s. By count that costs a narrow link 2 to 3% under overload |
+| **Cover stalls on the direct way** | Chosen for the worst seconds. No test fails without it: we found no pattern of stalls in the simulator that closes the old window |
+
+| as built, with a zone down, 12 s at a time; about 55 seconds each | thousand a second | the worst second | p99 of the median second, ms |
+| --- | --- | --- | --- |
+| As it was | 316 | 136 | 191 |
+| The contest | 402 | 84 | 133 |
+| The contest and the window | 405 | 263 | 127 |
+
+That trial came before the rule that [ends the contest while a follower is behind](#a-slow-follower-falls-out).
+
+**The sweep** paused for 3 µs for each commit since its last step. Workers that wake slowly commit little, which shortens the next pause. While calls queue it now pauses for 15 steps (`SweepPause`), since returning devices replace their rows anyway.
+With 36 million devices and a zone lost, these thousands of returning calls passed in a second. A cell has only six seconds, which range over a factor of up to nine, so **the gain is likely but not shown**. The cost is that an ended lease's rows stay longer under overload.
+
+| pause | as it was | 3 steps | 7 | 15 |
+| --- | --- | --- | --- | --- |
+| In rotation | 120 | 77 | 97 | 173 |
+| By rack, 4 MiB | 269 | 230 | 243 | 250 |
+
+**Copying from four sources in any zone lost.** At full size it took 168 s, where the two neighbours had needed 134 and 154. All four sent at one rate, 20 to 80 MB/s, and one of them had a link of 47 MB/s when it was measured later. It was one line in `Peers.sources`, and was not committed.
+
+## The second table
+
+The same ten machines, with the contest, the window and the sweep's pause on top of a5467295, as in df89e1f9. The third run added the rule of 939d6c9d. Both ended with `verify` and a clean check of every row, and no call failed.
+**The runs did not take turns, and other machines were the slow ones in each**, so the tables above are the better measure of the changes. A call cost the lock manager's machine 9 to 12 µs as before, so the limits stand.
+
+| phase | first run | second | third | least | second run: half, 90% and the last of the machines, s | its calls, s | its p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load | 653 s | 287 s | 390 s | 180 s | 287, and one was copying until 525 | 157, 257, 284 | A commit took 25 |
+| Wave at 60,000: p50 / p99 | 17.6 / 51 ms | 10.7 / 21 | 13.4 / 32 | 3.6 | Eight within 1 s of the end | | 10.7 / 21 |
+| Flat out, a second | 227,000 | 440,000 | 445,000 | 670,000 | The same | | 47 / 169 |
+| Kill at 170,000: no commit for | 287 ms | 256 ms | Not run | 7 ms | 0.08, 0.21, 0.21 | The slowest took 368 ms | 78 / 345 in the worst second |
+| Rejoin | 135 s | 156 s | Not run | 61 s | 156 | | 11 / 25 in the median second; p99 66 in the worst |
+| Lost zone | 579 s | 243 s | 131 s | 65 s | 243, and one was copying until 573 | 138, 216, 243 | 124 / 1,379 |
+| Three rejoin | 244 s | 279 s, beside that fourth | Not run | 89 s | 277, 279, 279 | | 15 / 39 in the median second; p99 219 in the worst |
+
+The third run lost the zone of the two slowest machines, and kept its lock manager, so its 131 s are an easier case. Its p50 and p99 were 41 and 651 ms.
+
+| second run, percent of the cores | computing | sending | pages | disk | waiting for the host | idle | the loop runs / waits for messages / waits for its workers | mean commit, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Load: lock manager | 30 | 21 | 3 | 0 | 3 | 44 | 59 / 34 / 7 | 25 |
+| Followers | 13 | 12 | 3 | 0 | 14 | 58 | 48 / 48 / 4 | |
+| Wave: lock manager | 18 | 22 | 0 | 1 | 14 | 45 | 68 / 31 / 1 | 6.2 |
+| Followers | 8 | 10 | 0 | 1 | 14 | 67 | 46 / 52 / 2 | |
+| Flat out: lock manager | 42 | 22 | 0 | 0 | 5 | 31 | 71 / 24 / 4 | 28 |
+| Followers | 16 | 13 | 0 | 1 | 15 | 55 | 55 / 41 / 4 | |
+| After the kill: new lock manager | 34 | 19 | 0 | 1 | 7 | 40 | 79 / 21 / 0 | 13 |
+| Followers | 8 | 12 | 0 | 1 | 17 | 62 | 44 / 54 / 2 | |
+| Rejoin: the joiner | 13 | 16 | 5 | 1 | 22 | 44 | 60 / 38 / 2 | 7.5 |
+| Followers | 8 | 11 | 0 | 1 | 14 | 66 | 49 / 50 / 1 | |
+| Lost zone: lock manager | 27 | 18 | 0 | 1 | 19 | 36 | 56 / 37 / 6 | 51 |
+| Followers | 9 | 10 | 0 | 1 | 19 | 60 | 44 / 52 / 4 | |
+| Three rejoin: the joiners | 10 | 11 | 3 | 1 | 9 | 66 | 42 / 56 / 2 | 16 |
+| Followers | 9 | 12 | 0 | 1 | 19 | 59 | 53 / 44 / 2 | |
+
+### A slow follower falls out
+
+Now there is a tail, and the last were slower machines. In the second run one with 44% steal fell out of the log during the load, and copied the tables for 308 s. Another, with 39%, fell out during the lost zone, and copied for 490 s.
+**That left a bare majority for as long as the zone was away.** None had fallen out in the first run, which was slower.
+
+So the contest now stops while any follower is 200 ms behind, and the lock manager rotates as it did before. **That did not cure it.** In the third run a machine with 50% steal fell out of the load under rotation. It took in about 60 MB/s of a log of 80, and its copy began again three times.
+Rotation keeps a follower only by being slow, and nothing else waits for one that is over 1.6 s behind. This is the [open bug](bugs/a-much-slower-follower-falls-out.md). The rule stays, so that the contest adds nothing to it.
+
+## Pushing it
+
+| | first run: p50 / p99, ms | second run |
+| --- | --- | --- |
+| 90,000 a second | 10.5 / 35 | 13.2 / 43 |
+| 160,000 | 19.4 / 81 | 11.7 / 29 |
+| 250,000 | Above its peak | 20.5 / 58 |
+| 3 ms between zones, 60,000 | 12.4 / 65 | 15.7 / 58 |
+| 3 ms, flat out | 341,000 a second | 319,000 a second |
+
+**No rate held a p99 of 10 ms**, and an idle round trip's own p99 is above that here. The step to 3 ms is lost among the hosts' changes, and 1 ms could not be had. Bursts and a busy counter were not run, since their shapes need tables of their own and the nodes were full.
+At this size `verify` took 105 and 134 s, and the check of every row 358 and 556 s. The driver's process took 17 to 19 GB, all of it the heap that it was given, and its lanes were at most 52% busy.
+
+## What stands in the way
+
+| obstacle | the measurement that shows it | what might remove it |
+| --- | --- | --- |
+| The hosts | Steal of up to 57%, and a round trip's p99 of 28 to 58 ms with no node running | Machines of our own. Until then the targets of 800,000 and 10 ms cannot be judged |
+| Nothing holds the log for the last spare follower | Three fell out in two runs | Waiting longer for a follower whose loss leaves a bare majority |
+| The lock manager's threads share cores | Flat out they waited 2.3 s a second for a core, while 2.5 cores were idle | Pinning them before all are busy, as `ThreadTuner` does only afterwards |
+| A copy goes at its slowest source's pace | Four sources sent at one rate, and three joiners ended together | Moving a stripe from a source that holds up the others |
+| Every returning device is a call or two | 41 million calls need 65 s even at the limit | Handing a dead broker's rows over in bulk |
+| Each host's stalls pass for a sick lock manager | The lead moved 16 times in three runs for that reason | Judging the successor under the same load |
