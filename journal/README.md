@@ -165,8 +165,10 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Real power cuts under the redo log](power-cuts.md)
 - [The whole check of 0.6.0](whole-check-0.6.md)
 - [The targets of 0.6, met and missed](targets-0.6.md)
+- [The figures of 0.7.0 and earlier](figures-0.7.md)
 - [The independent tests of 0.7.0](passes-0.7.md)
 - [The recorded check of 0.8.0](recorded-check-0.8.md)
+- [A second reading of 0.8.0](second-reading-0.8.md)
 - [The targets of 0.8, met and missed](targets-0.8.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The wave against 0.7.0, part of the way to 0.8.0](wave-against-0.7.md)

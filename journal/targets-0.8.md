@@ -3,7 +3,7 @@
 The old version is 44efec17, release 0.7.0. Unless a row says otherwise, nine nodes have three cores each of one machine with 32 AMD EPYC cores, with TLS, default settings and two million devices.
 Each build runs its own load driver, whose [gain](client-cost.md#the-drivers-calls-on-the-clients-threads) is not separated.
 
-An old figure in *italics* is the one from which the target was set, and was not taken beside the new one. A new figure is of a build on the way to 0.8.0, unless it is in **bold**: those are of the final code.
+An old figure in *italics* is the one from which the target was set, and was not taken beside the new one. A new figure is of a build on the way to 0.8.0, unless it is in **bold**: those are of the final code, or at most a few small commits before it.
 "Crowded" means that other work shared the cores. Each verdict links to the entry that has the runs and the attempts.
 
 ## The wave
@@ -13,7 +13,7 @@ An old figure in *italics* is the one from which the target was set, and was not
 | Highest rate with p99 within 10 ms, thousands a second | 800 | 346, 454, 423 | 390, 365, 380 | [Missed](wave-against-0.7.md). The search measures the first minute, with its [compiling](compilers-turns.md) and warm-ups |
 | Flat out, thousands a second | 1,100 | 534, 567, 557 | 617, 589, 543 | [Missed](plain-calls.md). The lock manager spends 4.5 to 5.2 µs on a call, in a flat profile |
 | The same on three nodes of eight cores | 2,200 | *895 to 1,021* | | Never measured |
-| Claims, as a share of Aeron Cluster's | Over 1 | *0.55* | | Never measured. A call became at most 6% cheaper |
+| Claims, as a share of Aeron Cluster's | Over 1 | *0.55* | **0.56**: 724,000 against 1,302,000, in one run | [Missed](plain-calls.md). A claim takes 2.2 times Aeron's processor time |
 | Bursts, a busy counter and four disk reads | Half the plain rate, within 25 ms | | | Never measured. The shape exists, and [a busy counter](busy-rows-and-latches.md) runs an eighth faster |
 | The blocking wave within 20 ms on 32 cores, thousands a second | 200 | *90* | | [Not built](blocking-code.md). The client takes 63 µs a transaction, and a busy ID one round for each writer |
 | The nodes' CPU for an interactive admission, and one over HTTP, in prepared ones | 2; 3 | *3.4; 5.3* | | [Not built](http-gateway.md). Half of HTTP's time is the kernel's |
@@ -32,12 +32,12 @@ The zones are [a relay on one machine](measuring-zones.md).
 | Disk commits there | 15, 22 | *43, 58* | 21.7, 31 | [Missed](latency-at-high-rates.md#at-60000-a-second). Each takes a round of the disk log and then one of the memory log |
 | Current reads there | No slower than writes | *Slower* | 10.7, 33 | [Met at p50, missed at p99](current-reads.md). The tail was not traced |
 | Highest rate within 10 ms, 1 ms apart, as a share of loopback's | 80% | *About 7,000 a second, on two cores* | 58%: 192,000 against 330,000, in one run | [Missed](latency-at-high-rates.md#hop-by-hop). Each wait for a busy thread adds 0.3 to 0.7 ms |
-| Loopback at 60,000: p99 in memory, and on disk, ms | 3, 7 | *5, 27* | 6.4, 10.5, in one run | [Missed](latency-at-high-rates.md#at-60000-a-second). [Shorter beats](one-beat.md) cost processor time |
+| Loopback at 60,000: p99 in memory, and on disk, ms | 3, 7 | *5, 27* | **6.2, 10.3**, in one run | [Missed](latency-at-high-rates.md#at-60000-a-second). [Shorter beats](one-beat.md) cost processor time |
 | Bytes between zones for a transaction | No more than before; 200 by choice | *440* | Three nodes: 543, and 427 compressed, with the brokers' own | [Missed](direct-delivery.md#the-bytes-between-zones) for 200. The first part was never measured on nine nodes at full rate |
 | A zone's links stall on and off | Within 50 ms after 2 s | *Late throughout* | Under 50 ms after the first second, on three nodes at 3,000 a second | [Met at that size](link-health.md#the-lead) and in the simulator. `faults zones` failed on crowded cores |
 | No commit while the lock manager is frozen, ms | 250 | *450* | 451, 235, 266 | [Missed in two of three](link-health.md#a-frozen-lock-manager). The quick rule needs 5 s of steady calls first |
 | Clients, watches and replicas work at a round trip of a second | | *No lock manager* | | [Met for commits](bugs/slow-links-keep-no-lock-manager.md), in the simulator. Watches and replicas were never measured that far away |
-| The latency is confirmed on separate machines | | | | Never measured |
+| The latency is confirmed on separate machines | | | p50 12.4 and 15.7, p99 65 and 58, 3 ms apart with 100 million devices | [Not shown](where-the-time-goes.md#pushing-it). An idle round trip's own p99 was 28 to 58 ms |
 
 ## Size and recovery
 
@@ -46,10 +46,10 @@ The zones are [a relay on one machine](measuring-zones.md).
 | A failover under 5,000 clients on starved nodes | One election, within 5 s, and no lease ends | *Collapses* | One election, but still behind after 12 and 15 s, crowded | [Missed](bugs/z4-a-failover-on-starved-nodes-is-slow.md). The restarted node's compilers are not paced. It was not run again |
 | Slowest call in three kills at 300,000 a second, ms | 300 | 1,182, 379, 340 | 501, 643, 435 | [Missed](recovery-timelines.md#a-failover-at-300000-a-second). The new lock manager registers in 60 ms, and then compiles |
 | A restarted node is ready, with ten million devices, s | 4 | *10 to 18* | 9.4, 9.5 | [Missed](recovery-timelines.md#a-rejoin). Its three cores alone need 6 s |
-| The same with 100 million, on three nodes of eight cores | 25 | *Over 60* | 48.4, 50.7 | [Missed](compact-rows.md#a-hundred-million). The one source's loop is 91% busy |
+| The same with 100 million, on three nodes of eight cores | 25 | *Over 60* | 48.4, 50.7. On nine separate machines, 135 and 156 | [Missed](compact-rows.md#a-hundred-million). The one source's loop is 91% busy, and over a network [the slowest source](where-the-time-goes.md#what-stands-in-the-way) sets the pace |
 | p99 of writes, and of 100,000 reads a second, during that copy | 25 ms | *Reads pass 200 ms* | Writes: 19 ms in the worst second | [Met for writes](compact-rows.md#a-hundred-million). Reads were never measured |
 | A lease of a million rows is gone, s | 0.1 | *5.7* | 2.7, 1.5, 1.6 | [Missed](lease-rosters.md#why-not-one-record). Watches need each delete, so the end by one record was not built |
-| A zone is lost under ten million, until all are back and seen, s | 10 | *27* | | Never measured |
+| A zone is lost under ten million, until all are back and seen, s | 10 | *27* | Under 100 million, on separate machines: 579, 243 and 131, for three builds | Never measured at ten million. [Each returning device is a call or two](where-the-time-goes.md#what-stands-in-the-way) |
 | Five of nine are killed for 2 s: no commit; two million back, s | 3.5; 4 | 5.15; 12.2 | 4.8; 10.0, in one run | [Missed](recovery-timelines.md#a-power-cut). The JVMs start cold, and the devices then return at the lock manager's limit |
 | Ten million connections are put back through the registry, s | 10 | 9.9, 11.6, 11.7 | In bulk: 11.8, 15.1, 12.7 | [Missed](registry.md#putting-connections-back-in-bulk), and the bulk was removed. The cost is in the rows |
 | Memory for a device, B | 250 | *296* | 261 | [Missed](compact-rows.md). The payload is 212, and the index 27 |
@@ -88,16 +88,16 @@ These have three nodes, which share one disk.
 
 | Target | Verdict |
 | --- | --- |
-| No known bug loses data or answers wrongly | The [known issues](../docs/known-issues.md) have what is left |
+| No known bug loses data or answers wrongly | Met, as far as is known. A restore after a switch of sites can still [need the operator's word](bugs/a-backup-from-before-a-standby-restores-below-its-epochs.md) |
 | The code for old running releases is gone, and every released format opens | [Met](feature-level.md#dropping-levels-4-and-5) |
 | One sequence for a CONNECT, and brokers in the simulator | [Met](one-connect-sequence.md) |
-| The tests are dependable | Missed. Three whole runs on the way each failed one test by chance |
+| The tests are dependable | Not shown. Three whole runs on the way each failed one test by chance, and [a search](tests-that-fail-by-chance.md) then found more |
 | Far fewer parts that adapt by themselves | Missed. The architecture page names 42 classes, and named 38 |
 | The manual: known issues, a glossary, checklists, one build's figures, and no journal in the tarball | Met |
 | An independent record on nine nodes in zones, at 60,000 commits a second | [Met](recorded-check-0.8.md), at 76,000, on a build on the way |
 | `faults all --tls` passes whole | Never run whole. `all-narrow` [fails](bugs/overfull-links-keep-no-lock-manager.md) |
-| 50,000 new seeds, and every script that reproduces an earlier bug | Missed. 3,277 seeds and 130 scripts ran, and six scripts failed |
-| The final code is timed against the baseline, a7a4e8c | Never measured |
+| 50,000 new seeds, and every script that reproduces an earlier bug | Missed. At least 3,277 seeds ran. [262 of 279 scripts](second-reading-0.8.md#the-scripts-of-earlier-bugs) ran: one found a bug, and one fails on 0.7.0 too |
+| The final code is timed against the baseline, a7a4e8c | Met. Flat out on 32 shared cores it makes **889,000** a second against 197,000, in one run each |
 
 ## What was never tried
 
@@ -108,4 +108,5 @@ These have three nodes, which share one disk.
 - Smaller blocks for cold reads and for skips on disk.
 - Leaving out what repeats within a transaction, between zones.
 - A quiet connection as one array of bytes, in the agent.
+- Handing a dead broker's rows over in bulk, and waiting longer for the last spare follower.
 - A real LAN, real zones, and a cloud's slow disks.

@@ -284,6 +284,7 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
+| [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Partly fixed |
 | [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Open |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
@@ -299,7 +300,6 @@ A bug that touches several parts stands under one of them.
 | [A flood that began alone was not paced](a-flood-that-begins-alone-is-not-paced.md) | Fixed |
 | [A full disk filled the heap over many failovers](d5-full-disk-fills-the-heap.md) | Fixed |
 | [A long log filled the heap at each start](d5-long-log-fills-the-heap.md) | Fixed |
-| [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Fixed |
 | [A program full of keyed records froze the lock manager](n-a-program-of-records-freezes-a-node.md) | Fixed |
 | [A read of rows with added columns filled the heap](n2-added-defaults-fill-the-heap.md) | Fixed |
 | [A transaction's own range locks deposed the lock manager](own-range-locks-depose-the-lock-manager.md) | Fixed |
