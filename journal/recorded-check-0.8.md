@@ -5,6 +5,7 @@ the command line and MQTT. They write down what they send and get back under fau
 They share no code with `testing/`, and are not part of the repository.
 
 Earlier records never passed 11,000 commits a second, and had no zones. So they could not reach most of what 0.8.0 has changed.
+The check was made twice, with different recorders. [The second](#the-second-check) has the final code, the standby and the audit trail.
 
 ## The set-up
 
@@ -47,11 +48,11 @@ A power cut drops what was not flushed, but undoes no rename.
 **The checkers can fail.** Of 56 flaws that were planted in the first record, each was found. They include a lost write, a stale read, a skipped change, a wrong restore and an ID that is live twice.
 Sweeps, Topics and Bulk judge as they go, and each failed when it was given a wrong expectation.
 
-## What was not checked
+## What those records did not check
 
 - The standby, the audit trail, management for tenants, bans, kicks, limits and topic permissions. Stored sessions, Artemis and RabbitMQ.
 - Any credential but root. Upgrades. Power cuts, bad disks, wrong clocks, eras, changes of seats and compression were tried only at low rates.
-- Whether a writer's token compares with a watcher's version after a reset. That is an [open bug](bugs/a-moved-chain-and-its-watcher-disagree.md).
+- Whether a writer's token compares with a watcher's version after a reset. That was then an [open bug](bugs/a-moved-chain-and-its-watcher-disagree.md).
 - The bound on memory, and the limits of size. No run was long.
 - Nine seats at the full rate on any commit after the first. The later changes to keys, to the sweep and to the disk log's files have had only the smaller records.
 - Speed. The machine also ran the clients and the switch.
@@ -76,7 +77,75 @@ The first verdict on the busy rows named 158,000 wrong answers. The checker had 
 | `BeatsTest` | Its case of shared flushes now has 20,000 commits a second, not 300, and stricter limits on their waits |
 | `StandbyTest` | One case now demands no gap where it demanded one, as the manual promises for a planned switch |
 | `MemoryLimitTest` | In bytes, yes. In keys, one case now allows 1% fewer, where it allowed ten fewer, since later records are longer |
-| `BucketRacesTest`, `HashIndexTest` | They assert as much, but their chosen hashes now go only into tables with groups. These races and bunched hashes no longer reach a table that is hashed on whole keys |
+| `BucketRacesTest`, `HashIndexTest` | They assert as much, but their chosen hashes now go only into tables with groups. These races and bunched hashes no longer reached a table that is hashed on whole keys. They are [restored](second-reading-0.8.md) |
 | `ActivityPartsTest` | Its bound of 512 characters now holds only for refusals. What was done may have 40,000, by design |
 | `HotRowTest` | No. With 300 flushes for 150, it passed even when no commit waited for another. A new case at 10,000 commits a second fails then |
-| `WakeUpsTest` | No, and it is not restored. It allows a mean of 1,000, where each second once had to be under 950. A follower now wakes about 860 and 1,010 times in alternate seconds, and up to 1,200 after a pause of the lock manager. So both cases pass partly by their timing |
+| `WakeUpsTest` | No. It has since been [partly restored](second-reading-0.8.md). It allowed a mean of 1,000, where each second once had to be under 950. A follower now wakes about 860 and 1,010 times in alternate seconds, and up to 1,200 after a pause of the lock manager. So both cases passed partly by their timing |
+
+## The second check
+
+Its cluster is as above, but for three things. Frames between the three zones were held for 1 ms each way. The busy rows and the brokers had credentials of their own. The faults came one at a time, from a list.
+
+| recorder | does | is judged by |
+| --- | --- | --- |
+| Flood | 85,000 writes of two memory rows a second, 300 of them mixed. Reads on every node, and a watch | A replay in the order of the versions, real time, and the disk rows at the end |
+| Busy rows | 1,600 writes a second on eight disk counters: plain, mixed, in pairs, with conditions or with keys. Watchers of the disk and the memory table stay open, move on from their cursors, or begin at a writer's | One history. Each token must lie between its neighbours' tokens and the versions that any watcher had. Each read must be of one moment in both tables |
+| Audit trail | `audit --follow` throughout, while one credential creates tables and another is refused | Each commit of the busy rows must have one entry with its version, credential and keys. A table and its entry must exist together. The stream and two seats must agree on the commits of the tables that last, and all seats on the actions |
+| Brokers | 100 CONNECTs a second for 400 IDs on three Aedes brokers, 150 devices that stay, changes of passwords, and bans | Each admission, refusal and closing must have a cause, and the list of devices must be right at the end |
+| Those of 0.7.0 | Lists, programs, interactive and keyed calls, leases, expiry, changes of tables, mirrors, the registry, the change log, and backups that are restored | As above |
+
+| commit | cluster | faults | judged | result |
+| --- | --- | --- | --- | --- |
+| a5467295 | Three seats and a replica, with every recorder but the brokers, on starved cores, for 59 s | Two, with one reset | 169,000 of Flood's commits. In half of the seconds none | Two keyed calls were [unknown early](#finds-of-the-second-check) |
+| a5467295 | Three seats and a replica, judging only busy rows, for 114 s | 23, with 19 resets, mostly under slow flushes | 58,000 commits, of which resets moved 798. 38 watchers began at a moved one's cursor | No disk watch was wrong. The memory watchers disagreed with the writers 120 times, which was the [known bug](bugs/a-moved-chain-and-its-watcher-disagree.md) |
+| a5467295 | Nine seats in zones, with Flood and busy rows at low rates, for 59 s | Three, with one reset | 139,000 and 12,000 commits | Every checked promise held |
+| 8b872fb3, with a draft of e93bf540 | Three seats and a replica, with busy rows and brokers, for 95 s | 12, with six resets and hung disks | 35,000 commits, of which resets moved 447 | Every checked promise held. No memory watcher had a moved commit |
+| dd8d43e3 | Nine seats and two replicas, with every recorder, for 132 s | 15, with two resets | 11.0 million of Flood's commits, a mean of 70,000 a second under the faults. 98 of the seconds had 60,000 or more, and eight had none. 194,000 commits of busy rows, of which 197 were moved. 241,000 audit entries, 12,800 admissions and seven restores | Every checked promise held |
+
+**The checkers can fail.** Each of 74 flaws that were planted in the record of dd8d43e3 was found. They include a lost write, a stale read, a falling token, a skipped change, a wrong credential in the trail and an ID that is live twice.
+
+### The standby
+
+Two sites of three seats stood 20 ms apart, with two links, TLS and the brokers. Flood was offered 2,000 commits a second, and the busy rows 400. Each site also had a reader of its own.
+A read at a standby had to show one moment, and all that was older than its `lagMs`. After a forced switch, the commits past the named version had to be in `standby export`, and no earlier one.
+
+| commit | steps | judged | result |
+| --- | --- | --- | --- |
+| a5467295 | Two planned switches, a forced one after a kill, a forced one after a cut, and killed links | 284,000 commits, and 2,200 reads at a standby or fenced site | Every checked promise held |
+| a5467295 | Four planned switches, three of them with flushes of 300 ms, and a forced one. A reset and a failover at each site | 463,000 commits, and 4,300 such reads | Only the known bug of memory watchers. Lasting disk watches had four gaps, each where they lacked a chain's last changes |
+| 8b872fb3, with a draft of e93bf540 | Two planned switches, a reset, and a forced switch after a cut | 272,000 commits, and 1,900 such reads | Every checked promise held |
+| b4e588e8 | Two planned switches, and a forced one after a kill | 180,000 commits, and 1,600 such reads | Every checked promise held |
+
+All 150 of the devices that stay were connected at the end of each run. Scripted cases also passed for these:
+
+- A repeated key, a time to live and an index that was being built, across two switches. A fence that was taken back, and a forced return.
+- A revocation with the link down, with a replica of the standby cut off, and after the standby's disks went back.
+- `restore` of marked, continuous and standby's backups. `recover` from a standby, a fenced site and a primary that had just been paired. An old site that is started with the new one's epoch.
+
+The checkers first complained of five things that the manual allows, and were changed:
+
+- A password was changed at an old site that had returned and was not yet fenced, and so was lost.
+- A watch got a gap, a reset and a second gap for one loss at a switch.
+- Calls with unknown outcomes had committed within every watcher's gap.
+- A site's trail kept the entry of a commit that it had discarded.
+- The trail's keys of a table went when that was dropped.
+
+### Finds of the second check
+
+No record showed lost data or a wrong row. All finds but the last came from scripted cases, after reading the code.
+
+| find | seen | state |
+| --- | --- | --- |
+| `standby start --discard` forgot the site's read replica. If that was cut off, `revoke` succeeded while the replica still took the token. It gave its status, but no row | Four runs of four. Without the discard, `revoke` failed as it should | [Fixed](bugs/a-revocation-does-not-wait-for-the-standby.md) in c93a448b: `start` refuses, and `revoke` then fails |
+| A `standby start --old-backups` that was refused had already marked the backups. At feature level 6, that leaves release 0.7.0 with none that it can read | Three runs of three. The older release itself was not run | Fixed for level 6 in 84b97a61. [Open](bugs/a-refused-start-marks-backups.md) for other refusals |
+| A planned switch gave a gap to a watch that had every change, if flushes took 500 to 700 ms | Five switches of six, and none of eight with flushes of up to 300 ms | [Fixed](bugs/a-slow-disk-gave-a-gap-at-a-planned-switch.md) in dd8d43e3: none of six. With flushes of 600 or 700 ms, five of six switches then [timed out](bugs/a-switch-from-slow-disks-times-out.md) |
+| With one silent replica at the standby, `revoke` also named a healthy seat as silent | Two runs of two | [Open](bugs/a-revocation-names-standby-seats-that-obeyed.md) |
+| A keyed write with a condition ended as unknown before its deadline, once after 3 s of 30. The [guarantees](../docs/guarantees.md#4-all-or-nothing-at-most-once) do not list that cause. `KeyedCall` answers so for most errors of its look-up, which may be the reason | Twice in one run on starved cores, and not again | [Not reproduced](bugs/keyed-copies-end-unknown-in-a-healthy-cluster.md) |
+
+### What the second check did not cover
+
+- Artemis, RabbitMQ, stored sessions, tenants, kicks, limits and topic permissions. Topics, sweeps of large leases, bulk loads and hashed tables that shrink had only the first check.
+- The audit trail's rations, and the trail in backups.
+- A standby at a high rate, of nine seats, or with a large first copy.
+- Upgrades, changes of seats, old disks, full disks, wrong clocks and eras under load. Faults that overlap.
+- The bound on memory, since no run was long. Speed, since the machine also ran the clients and the switch.

@@ -10,4 +10,7 @@
 
 **Likely cause.** The burst outlasted its deadline of 10 s. Half of the slowest run's speed would do that.
 
+**Seen again**, perhaps with another cause, in a [recorded check of 0.8.0](../recorded-check-0.8.md#finds-of-the-second-check) on starved cores. Two keyed writes with a condition ended as unknown before their deadlines, one after 3 s of 30.
+That run kept no messages either. `KeyedCall.noRecordOrUnknown` answers so when the look-up of the record is refused, even if time is left.
+
 **Test.** None can be expected to fail: it showed only on crowded cores, and no trigger is known.
