@@ -37,7 +37,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Direct delivery across zones](direct-delivery.md)
 - [One measure of a link's health](link-health.md)
 - [A follower's current read in one round trip](current-reads.md)
-- [Where a call's time goes at high rates](latency-at-high-rates.md)
+- [Where a call's time goes at high rates](latency-at-high-rates.md) (overturned in part)
 - [When an entry is proposed, and when answers leave](pacing.md) (overturned in part)
 - [Beats, and three workers on small machines](beats.md) (overturned in part)
 - [A beat for the disk log, under a heavy memory load](disk-beat.md)
@@ -72,7 +72,8 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Flattening the path of a call, and why calls do not run on every node](call-path.md)
 - [Inlining the row path, and nothing else](inlining.md)
 - [Calls with no object](plain-calls.md)
-- [The compilers' turns on a full node](compilers-turns.md)
+- [The compilers' turns on a full node](compilers-turns.md) (overturned in part)
+- [The spikes that end the search](spikes.md)
 - [What the new rules cost an admission](admissions-cost-more-in-0-8.md)
 - [Other shapes against 0.5.0](other-shapes.md)
 - [Followers apply beside their loop](appliers.md)

@@ -1,5 +1,7 @@
 # The compilers' turns on a full node
 
+> **Overturned in part.** The tuner no longer spares a starving compiler a core, and [restores its priority](spikes.md#the-changes).
+
 This follows [the first half minute after loading](after-loading.md). Nine nodes of three cores ran the wave with TLS at 450,000 a second, for 16 s from 3 s after loading.
 The kernel's context switches were recorded on the lock manager's cores for 8 s. Each row is one run.
 

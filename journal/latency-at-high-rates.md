@@ -1,5 +1,7 @@
 # Where a call's time goes at high rates
 
+> **Overturned in part.** A queue of calls no longer starts rotation across racks by itself: [the two ways take turns, and the better is kept](where-the-time-goes.md#what-each-change-gains).
+
 **Result.** One search on 7a1a78265, with runs of 8 s, ended at 192,000 a second with round trips of 1 ms, and one on loopback at 330,000. That is 58%, so **the aim of 80% is missed**. So are the aims at 60,000 a second.
 
 ## The problem

@@ -10,7 +10,7 @@ An old figure in *italics* is the one from which the target was set, and was not
 
 | Measure | Target | Old | New | Verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
-| Highest rate with p99 within 10 ms, thousands a second | 800 | 346, 454, 423 | 390, 365, 380 | [Missed](wave-against-0.7.md). The search measures the first minute, with its [compiling](compilers-turns.md) and warm-ups |
+| Highest rate with p99 within 10 ms, thousands a second | 800 | 367, 341, 401 | **372, 421, 341** | [Missed](spikes.md#what-stands-in-the-way), and level with the old. A call may take 3.0 µs and takes 4.6 to 5.3, and the search fails in the first seconds after loading |
 | Flat out, thousands a second | 1,100 | 534, 567, 557 | 617, 589, 543 | [Missed](plain-calls.md). The lock manager spends 4.5 to 5.2 µs on a call, in a flat profile |
 | The same on three nodes of eight cores | 2,200 | *895 to 1,021* | | Never measured |
 | Claims, as a share of Aeron Cluster's | Over 1 | *0.55* | **0.56**: 724,000 against 1,302,000, in one run | [Missed](plain-calls.md). A claim takes 2.2 times Aeron's processor time |
@@ -44,7 +44,7 @@ The zones are [a relay on one machine](measuring-zones.md).
 | Measure | Target | Old | New | Verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
 | A failover under 5,000 clients on starved nodes | One election, within 5 s, and no lease ends | *Collapses* | One election, but still behind after 12 and 15 s, crowded | [Missed](bugs/z4-a-failover-on-starved-nodes-is-slow.md). The restarted node's compilers are not paced. It was not run again |
-| Slowest call in three kills at 300,000 a second, ms | 300 | 1,182, 379, 340 | 501, 643, 435 | [Missed](recovery-timelines.md#a-failover-at-300000-a-second). The new lock manager registers in 60 ms, and then compiles |
+| Slowest call in three kills at 300,000 a second, ms | 300 | 872, 1,115, 508 | **1,064, 653, 612** | [Missed](recovery-timelines.md#a-failover-at-300000-a-second), and level with the old. The new lock manager registers in 60 ms, and then compiles |
 | A restarted node is ready, with ten million devices, s | 4 | *10 to 18* | 9.4, 9.5 | [Missed](recovery-timelines.md#a-rejoin). Its three cores alone need 6 s |
 | The same with 100 million, on three nodes of eight cores | 25 | *Over 60* | 48.4, 50.7. On nine separate machines, 135 and 156 | [Missed](compact-rows.md#a-hundred-million). The one source's loop is 91% busy, and over a network [the slowest source](where-the-time-goes.md#what-stands-in-the-way) sets the pace |
 | p99 of writes, and of 100,000 reads a second, during that copy | 25 ms | *Reads pass 200 ms* | Writes: 19 ms in the worst second | [Met for writes](compact-rows.md#a-hundred-million). Reads were never measured |
