@@ -118,11 +118,11 @@ With 36 million devices and a zone lost, these thousands of returning calls pass
 | In rotation | 120 | 77 | 97 | 173 |
 | By rack, 4 MiB | 269 | 230 | 243 | 250 |
 
-**Copying from four sources in any zone lost.** At full size it took 168 s, where the two neighbours had needed 134 and 154. All four sent at one rate, 20 to 80 MB/s, and one of them had a link of 47 MB/s when it was measured later. It was one line in `Peers.sources`, and was not committed.
+**Copying from four sources in any zone lost.** At full size it took 168 s, where the usual sources needed 134 and 154, for other joiners. All four sent at one rate, 20 to 80 MB/s, and one of them had a link of 47 MB/s when it was measured later. It was one line in `Peers.sources`, and was not committed.
 
 ## The second table
 
-The same ten machines, with the contest, the window and the sweep's pause on top of a5467295, as in df89e1f9. The third run added the rule of 939d6c9d. Both ended with `verify` and a clean check of every row, and no call failed.
+The same ten machines, with the contest, the window and the sweep's pause on top of a5467295, as in df89e1f9. The third run added the rule of 939d6c9d. Both ended with `verify` and a clean check of every row, and no call failed. The third had only six nodes left to compare.
 **The runs did not take turns, and other machines were the slow ones in each**, so the tables above are the better measure of the changes. A call cost the lock manager's machine 9 to 12 µs as before, so the limits stand.
 
 | phase | first run | second | third | least | second run: half, 90% and the last of the machines, s | its calls, s | its p50 / p99, ms |
@@ -173,7 +173,7 @@ Rotation keeps a follower only by being slow, and nothing else waits for one tha
 | 3 ms, flat out | 341,000 a second | 319,000 a second |
 
 **No rate held a p99 of 10 ms**, and an idle round trip's own p99 is above that here. The step to 3 ms is lost among the hosts' changes, and 1 ms could not be had. Bursts and a busy counter were not run, since their shapes need tables of their own and the nodes were full.
-At this size `verify` took 105 and 134 s, and the check of every row 358 and 556 s. The driver's process took 17 to 19 GB, all of it the heap that it was given, and its lanes were at most 52% busy.
+At this size `verify` took 105 to 144 s, and the check of every row 336 to 556 s. The driver's process took 17 to 19 GB, nearly all of it the heap that it was given, and its lanes were at most 52% busy.
 
 ## What stands in the way
 
