@@ -13,6 +13,19 @@ Each build ran three times, in turn. No call failed, and no answer was wrong.
 | Highest rate with p99 within 10 ms, in runs of 20 s, thousands a second | 367, 341, 401 | 372, 421, 341 |
 | The slowest call in three kills at 300,000 a second, ms | 872, 1,115, 508 | 1,064, 653, 612 |
 
+Flat out it is ahead, but with a longer tail except across zones. These runs took turns too, on another host. Cells are thousands a second, and then p99 in ms.
+
+| flat out | 44efec17 | dd2d2a22 |
+| --- | --- | --- |
+| The wave, for 10 s | Cut off in its last check, 440, 545; 20, 17 | 486, 471, 577; 27, 27, 23 |
+| Three zones 1 ms apart, with 400,000 devices, for 6 s | 279, 282, 291; 28, 29, 29 | 334, 350, 367; 22, 22, 24 |
+| A shape that nothing was tuned to, for 6 s | 320, 317, 351; 39, 32, 31 | 391, 386, 377; 36, 34, 41 |
+
+That shape is `--devices 400000 --users 20000 --user-skew 1.2 --hot-share 0.4 --hot-skew 1.1 --connection-bytes 400`. The highest rate within 10 ms was not searched for across zones.
+
+Two single runs are of dabb3a03 without 939d6c9d. `bench measure peak --seconds 8` made 890,000 a second, and 198,000 on [the baseline](baseline.md), each with its own driver.
+`scripts/compare --stores twinlog,aeron --peak --seconds 10` made 724,000 claims a second, and Aeron Cluster 1,303,000. That is 0.56, against a target of over 1.
+
 ## How spikes were traced
 
 A trial build noted the millisecond in which each call of over 10 ms was due. Runs of such calls were lined up with every JVM's safepoints and deoptimizations, the context switches on the lock manager's cores, and a profile of the lock manager.
@@ -33,8 +46,8 @@ The tests that came with these changes were not run against the code before them
 
 ### What they cost
 
-- **More is promoted.** The lock manager's old generation grew by 14 to 30 MB a minute in most runs at 300,000 to 500,000 a second, and by 76 in one that was overloaded. In one run without the flag it grew by 10.
-  So a full collection would come every 6 to 12 minutes, in place of about 15. None was seen on a lock manager under a steady load, and the heirs' took 75 to 140 ms.
+- **More is promoted.** The lock manager's old generation grew by 12 to 33 MB a minute in most runs at 300,000 to 500,000 a second, and by 76 in one that was overloaded. In one run without the flag it grew by 10.
+  So a full collection would come every 5 to 14 minutes, in place of about 15. None was seen on a lock manager under a steady load, and the heirs' took 75 to 140 ms.
 - **Restoring a priority takes a right**: root's, or the `LimitNICE` that the systemd unit now sets. A node without it lowers its compilers only to nice 10, which [had a worse tail](after-loading.md) than 19. All runs here were root's.
 - While two heirs warm up, six followers do the relaying of eight.
 
@@ -60,7 +73,7 @@ Most are single runs, and hosts differed by a fifth.
 ## What stands in the way
 
 1. **The lock manager's 4.6 to 5.3 µs for a transaction, flat out.** 800,000 a second with a fifth of three cores to spare allows 3.0. At 380,000, running calls is 53% of its three threads, sockets and TLS about 27%, and the loop's own work 8%. No one method has over 5%.
-2. **The first seconds after loading.** Warm clusters held 443,000 with a p99 of 7.2 ms in the median turn, and 501,000 with 8.4. In every search above the first rate failed within 3 s, and a rate that has failed is a ceiling.
+2. **The first seconds after loading.** Warm clusters with no heirs' warm-ups had a p99 of 7.2 ms in the median turn at 443,000, and 8.4 at 501,000, though 13 and 14 over the whole runs. In every search above the first rate failed within 3 s, and a rate that has failed is a ceiling.
    Twice in three, the new build's second rate failed within a second too, with a p99 of 49 and 166 ms. Those two seconds were not traced.
 3. **The heirs' warm-ups**, which last 20 to 28 s, and so into the search. One search without them ended at 417,000. Relaying is not how they hurt; the caches and cores that the nodes share on one machine may be.
 4. **300 disk commits a second.** Without them one run at 450,000 had a p99 of 10 ms, and the two before it 47 and 71. Their three threads take 0.08 of a core from the pinned ones, and each batch stops the workers.
