@@ -11,7 +11,7 @@ An old figure in *italics* is the one from which the target was set, and was not
 | Measure | Target | Old | New | Verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
 | Highest rate with p99 within 10 ms, thousands a second | 800 | 367, 341, 401 | **372, 421, 341** | [Missed](spikes.md#what-stands-in-the-way), and level with the old. A call may take 3.0 µs and takes 4.6 to 5.3, and the search fails in the first seconds after loading |
-| Flat out, thousands a second | 1,100 | 534, 567, 557 | 617, 589, 543 | [Missed](plain-calls.md). The lock manager spends 4.5 to 5.2 µs on a call, in a flat profile |
+| Flat out, thousands a second | 1,100 | 440, 545; a third run was cut off | **486, 471, 577** | [Missed](spikes.md#what-stands-in-the-way). The lock manager spends 4.6 to 5.3 µs on a call, in a flat profile |
 | The same on three nodes of eight cores | 2,200 | *895 to 1,021* | | Never measured |
 | Claims, as a share of Aeron Cluster's | Over 1 | *0.55* | **0.56**: 724,000 against 1,302,000, in one run | [Missed](plain-calls.md). A claim takes 2.2 times Aeron's processor time |
 | Bursts, a busy counter and four disk reads | Half the plain rate, within 25 ms | | | Never measured. The shape exists, and [a busy counter](busy-rows-and-latches.md) runs an eighth faster |
@@ -20,7 +20,7 @@ An old figure in *italics* is the one from which the target was set, and was not
 | The registry's share of hand-written programs' rate | 90% | *72%* | No gain beyond the noise | [Missed](registry.md#what-is-left-in-the-broker). The watch alone leaves 85% |
 | An agent of two cores, thousands a second | 100 | *48* | 5 to 15% less CPU, crowded | [Missed](agent.md#trimming). It takes 55 to 72 µs an admission and may take 20. The rate was not measured |
 | The others' p99 while a tenant floods | 50 ms | *Up to 290 ms* | | Never measured |
-| Nothing gets slower, in new shapes and in each feature | | | A serial disk writer makes 396 to 555 commits a second, against 521 to 614. Flat out, p99 is 22 ms against 16 to 17 | [Missed](disk-batches.md#what-the-open-calls-waited-for), for no known cause. New shapes and the features were not timed |
+| Nothing gets slower, in new shapes and in each feature | | | A serial disk writer makes 396 to 555 commits a second, against 521 to 614. Flat out, p99 is **23 to 27** ms against 17 to 20. A wave with other skews and sizes makes **377,000 to 391,000** a second against 317,000 to 351,000 | [Missed](disk-batches.md#what-the-open-calls-waited-for), for no known cause. New draws of the shapes, and the features, were not timed |
 
 ## Zones
 
@@ -32,6 +32,7 @@ The zones are [a relay on one machine](measuring-zones.md).
 | Disk commits there | 15, 22 | *43, 58* | 21.7, 31 | [Missed](latency-at-high-rates.md#at-60000-a-second). Each takes a round of the disk log and then one of the memory log |
 | Current reads there | No slower than writes | *Slower* | 10.7, 33 | [Met at p50, missed at p99](current-reads.md). The tail was not traced |
 | Highest rate within 10 ms, 1 ms apart, as a share of loopback's | 80% | *About 7,000 a second, on two cores* | 58%: 192,000 against 330,000, in one run | [Missed](latency-at-high-rates.md#hop-by-hop). Each wait for a busy thread adds 0.3 to 0.7 ms |
+| Flat out there, with 400,000 devices, thousands a second | None | 279, 282, 291 | **334, 350, 367** | [Faster](spikes.md) |
 | Loopback at 60,000: p99 in memory, and on disk, ms | 3, 7 | *5, 27* | **6.2, 10.3**, in one run | [Missed](latency-at-high-rates.md#at-60000-a-second). [Shorter beats](one-beat.md) cost processor time |
 | Bytes between zones for a transaction | No more than before; 200 by choice | *440* | Three nodes: 543, and 427 compressed, with the brokers' own | [Missed](direct-delivery.md#the-bytes-between-zones) for 200. The first part was never measured on nine nodes at full rate |
 | A zone's links stall on and off | Within 50 ms after 2 s | *Late throughout* | Under 50 ms after the first second, on three nodes at 3,000 a second | [Met at that size](link-health.md#the-lead) and in the simulator. `faults zones` failed on crowded cores |
@@ -94,7 +95,7 @@ These have three nodes, which share one disk.
 | The tests are dependable | Not shown. Three whole runs on the way each failed one test by chance, and [a search](tests-that-fail-by-chance.md) then found more |
 | Far fewer parts that adapt by themselves | Missed. The architecture page names 42 classes, and named 38 |
 | The manual: known issues, a glossary, checklists, one build's figures, and no journal in the tarball | Met |
-| An independent record on nine nodes in zones, at 60,000 commits a second | [Met](recorded-check-0.8.md), at 76,000, on a build on the way |
+| An independent record on nine nodes in zones, at 60,000 commits a second | [Met](recorded-check-0.8.md), at 76,000 and 70,000, on two builds on the way |
 | `faults all --tls` passes whole | Never run whole. `all-narrow` [fails](bugs/overfull-links-keep-no-lock-manager.md) |
 | 50,000 new seeds, and every script that reproduces an earlier bug | Missed. At least 3,277 seeds ran. [262 of 279 scripts](second-reading-0.8.md#the-scripts-of-earlier-bugs) ran: one found a bug, and one fails on 0.7.0 too |
 | The final code is timed against the baseline, a7a4e8c | Met. Flat out on 32 shared cores it makes **889,000** a second against 197,000, in one run each |
