@@ -101,6 +101,10 @@ Its cluster is as above, but for three things. Frames between the three zones we
 | a5467295 | Nine seats in zones, with Flood and busy rows at low rates, for 59 s | Three, with one reset | 139,000 and 12,000 commits | Every checked promise held |
 | 8b872fb3, with a draft of e93bf540 | Three seats and a replica, with busy rows and brokers, for 95 s | 12, with six resets and hung disks | 35,000 commits, of which resets moved 447 | Every checked promise held. No memory watcher had a moved commit |
 | dd8d43e3 | Nine seats and two replicas, with every recorder, for 132 s | 15, with two resets | 11.0 million of Flood's commits, a mean of 70,000 a second under the faults. 98 of the seconds had 60,000 or more, and eight had none. 194,000 commits of busy rows, of which 197 were moved. 241,000 audit entries, 12,800 admissions and seven restores | Every checked promise held |
+| 26b385ad, the final code | The same, for 191 s | 21, with four resets | 14.4 million of Flood's commits, a mean of 65,700 a second under the faults. 129 of the seconds had 60,000 or more, and 16 had none. 262,000 commits of busy rows, of which 484 were moved. 326,000 audit entries, 16,800 admissions and nine restores | Every checked promise held |
+
+The last had two kills and two pauses of the lock manager, five seats killed at once three times, and a power cut of all. It also had a cut zone, one-way and two-way cuts, cut clients, loss, a planned stop, a wiped disk, a short hang of disks, a smaller power cut, a fault of a replica and a killed backup.
+After a reset, Flood took 7 to 16 s to be back at 60,000 a second.
 
 **The checkers can fail.** Each of 74 flaws that were planted in the record of dd8d43e3 was found. They include a lost write, a stale read, a falling token, a skipped change, a wrong credential in the trail and an ID that is live twice.
 
