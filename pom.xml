@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinlog</groupId>
   <artifactId>twinlog</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>A clustered transactional table store with disk tables and memory tables</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>twinlog-agent</artifactId>
   <description>Serves a broker's users, permissions and client IDs on a local socket</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>twinlog-node</artifactId>
   <description>A node as a deterministic state machine, with no sockets, files or threads</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>twinlog-ports</artifactId>
   <description>What a node needs from outside itself: threads, clock, network and disks, as interfaces</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>twinlog-transactions</artifactId>
   <description>The replicated state, and how a transaction is compiled, run and committed on it</description>

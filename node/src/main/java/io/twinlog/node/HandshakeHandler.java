@@ -93,6 +93,9 @@ final class HandshakeHandler implements LoopRequests {
 
     /** A call may be sent again to any later lock manager, so clients may use only what every seat understands. */
     private int highestVersion() {
+        if (cluster.featureLevel() >= FeatureLevel.RELEASE_0_9) {
+            return Wire.RELEASE_0_9_VERSION;
+        }
         return cluster.featureLevel() >= FeatureLevel.RELEASE_0_8 ? Wire.RELEASE_0_8_VERSION : Wire.LOWEST_VERSION;
     }
 

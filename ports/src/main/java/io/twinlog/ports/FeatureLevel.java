@@ -23,13 +23,16 @@ public final class FeatureLevel {
     /** All that release 0.8 adds. */
     public static final int RELEASE_0_8 = 7;
 
+    /** All that release 0.9 adds. */
+    public static final int RELEASE_0_9 = 8;
+
     /** That of the oldest data, and of a process that has yet to learn its cluster's. */
     public static final int LOWEST = RELEASE_0_3;
 
     /** No cluster runs below this. Older data is raised to it before the first election. */
     public static final int LOWEST_LIVE = RELEASE_0_7;
 
-    public static final int HIGHEST = RELEASE_0_8;
+    public static final int HIGHEST = RELEASE_0_9;
 
     private FeatureLevel() {}
 }

@@ -24,10 +24,13 @@ public final class Wire {
      * Each side sends only what the version in the welcome allows. Whatever a version adds has a tag of its own, so
      * that reading a message does not depend on the version.
      */
-    public static final int HIGHEST_VERSION = 6;
+    public static final int HIGHEST_VERSION = 7;
 
     /** All that release 0.8 adds. Nodes name it from feature level 7 on. */
     public static final int RELEASE_0_8_VERSION = 6;
+
+    /** All that release 0.9 adds. Nodes name it from feature level 8 on. */
+    public static final int RELEASE_0_9_VERSION = 7;
 
     public static final int LENGTH_BYTES = Integer.BYTES;
 
