@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Builds releases from the git history, and runs clusters of them. For scripts/test-upgrade and testing/fixtures/make.
-declare -A commits=([0.2.0]=da5f2c3 [0.3.0]=b43f1ae [0.4.0]=ee06ee18 [0.5.0]=f52f015e [0.6.0]=4aa6a686 [0.7.0]=44efec17)
+declare -A commits=([0.2.0]=da5f2c3 [0.3.0]=b43f1ae [0.4.0]=ee06ee18 [0.5.0]=f52f015e [0.6.0]=4aa6a686 [0.7.0]=44efec17 [0.8.0]=eb7f3f58)
 seats=(n1 n2 n3)
 # Further flags for the nodes that are started.
 flags=()
@@ -10,11 +10,15 @@ export MAVEN_OPTS="${MAVEN_OPTS:-} -Daether.syncContext.named.factory=file-lock 
 # Prints a release's command, which builds it at its first use.
 command_of() {
   local folder=${RELEASES:-$PWD/dist}/release-${commits[$1]}
-  if [ ! -d "$folder" ]; then
-    mkdir -p "$folder.new"
-    git archive "${commits[$1]}" | tar -x -C "$folder.new"
-    mv "$folder.new" "$folder"
-  fi
+  mkdir -p "${folder%/*}"
+  {
+    flock 9
+    if [ ! -d "$folder" ]; then
+      mkdir -p "$folder.new"
+      git archive "${commits[$1]}" | tar -x -C "$folder.new"
+      mv "$folder.new" "$folder"
+    fi
+  } 9>"$folder.lock"
   echo "$folder/twinlog"
 }
 
@@ -24,7 +28,7 @@ begin() {
   work=$(mktemp -d)
   declare -gA pid=() address=() http=()
   local host=127.$((1 + BASHPID / 65536)).$((BASHPID / 256 % 256)).$((BASHPID % 256)) port=${FIRST_PORT:-9700} node
-  for node in "${seats[@]}" r1 r2; do
+  for node in "${seats[@]}" r1 r2 w1; do
     address[$node]=$host:$((port++))
     http[$node]=$host:$((port++))
   done
@@ -37,7 +41,7 @@ finish() {
   kill -KILL "${pid[@]}" 2>/dev/null || true
   wait 2>/dev/null
   # A folder that has gone on would make a later copy of its fixture pass for an old one.
-  rm -rf "$work"/n[123]
+  rm -rf "$work"/n[123] "$work/w1"
   if [ "$1" = 0 ]; then
     rm -rf "$work"
     say passed
@@ -78,13 +82,16 @@ says() { status_is "$1" "'$2' in s['waitingFor']" True; }
 ready() { curl --noproxy '*' -fs -o /dev/null --max-time 10 "http://${http[$1]}/v1/ready"; }
 ended() { ! kill -0 "${pid[$1]}" 2>/dev/null; }
 
+# Nodes named r are read replicas, and w1 is the only seat of a second site.
 start() {
-  local build=$1 node place
+  local build=$1 node place peers
   for node in "${@:2}"; do
     place=(--data "$work/$node")
     [[ $node != r* ]] || place=(--replica "${address[$node]}")
+    peers=n1=${address[n1]},n2=${address[n2]},n3=${address[n3]}
+    [ "$node" != w1 ] || peers=w1=${address[w1]}
     "$build" server --name "$node" "${place[@]}" --http "${http[$node]}" --memory 1g "${flags[@]}" \
-      --seats "n1=${address[n1]},n2=${address[n2]},n3=${address[n3]}" >>"$work/$node.log" 2>&1 &
+      --seats "$peers" >>"$work/$node.log" 2>&1 &
     pid[$node]=$!
   done
 }

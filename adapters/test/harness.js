@@ -3,7 +3,7 @@ import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -14,13 +14,15 @@ import mqtt from "mqtt";
 /** The unpacked tarball. */
 export const home = process.env.TWINLOG_HOME ?? assert.fail("TWINLOG_HOME is not set; run scripts/test-brokers");
 
+const PATIENCE_MS = 120_000;
+
 /**
  * Waits for a condition, with patience enough for a crowded machine.
  * @param {() => unknown} holds
  * @param {() => string} describe
  */
 export async function until(holds, describe = () => `never true: ${holds}`) {
-  for (const deadline = Date.now() + 120_000; !(await holds()); await sleep(10)) {
+  for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(10)) {
     if (Date.now() > deadline) assert.fail(describe());
   }
 }
@@ -44,6 +46,24 @@ export async function freePort() {
     }
   }
   return assert.fail("found no free port");
+}
+
+/**
+ * SIGSTOP goes to one thread of a process, and the others run on until that gets a core.
+ * @param {number} group
+ */
+function canRun(group) {
+  const stateOf = (/** @type {string} */ task) => {
+    try {
+      const [state, , itsGroup] = readFileSync(`${task}/stat`, "latin1").split(") ").at(-1)?.split(" ") ?? [];
+      return Number(itsGroup) === group ? state : "";
+    } catch {
+      return "";
+    }
+  };
+  return readdirSync("/proc")
+    .filter((pid) => stateOf(`/proc/${pid}`))
+    .some((pid) => readdirSync(`/proc/${pid}/task`).some((id) => /[RS]/.test(stateOf(`/proc/${pid}/task/${id}`))));
 }
 
 /** A process and its children. */
@@ -81,6 +101,7 @@ export class Program {
     const group = -Number(this.child.pid);
     process.kill(group, "SIGSTOP");
     try {
+      await until(() => !canRun(-group));
       return await action();
     } finally {
       process.kill(group, "SIGCONT");
@@ -197,10 +218,15 @@ export class Site {
   }
 
   /** Tries again while the server is unavailable, as a device does. @type {Site["connect"]} */
-  connectPatiently = (...words) =>
-    this.connect(...words).catch((error) =>
-      error.code === 3 ? this.connectPatiently(...words) : Promise.reject(error),
-    );
+  connectPatiently = async (...words) => {
+    for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(10)) {
+      try {
+        return await this.connect(...words);
+      } catch (error) {
+        if (/** @type {{ code?: number }} */ (error).code !== 3 || Date.now() > deadline) throw error;
+      }
+    }
+  };
 
   async close() {
     await Promise.all(this.#cleanUps.map((cleanUp) => cleanUp()));

@@ -39,6 +39,7 @@ final class BareClient implements AutoCloseable {
 
     /** It tries again for want of Twinlog, as a real device does. */
     static BareClient admitted(int port, MqttMessage connect) throws IOException {
+        Retries retries = new Retries();
         while (true) {
             BareClient client = new BareClient(port);
             int answer = client.send(connect).answer();
@@ -49,6 +50,7 @@ final class BareClient implements AutoCloseable {
             assertThat(answer)
                     .as("the CONNACK")
                     .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE.byteValue());
+            retries.pauseAfter("the server is unavailable");
         }
     }
 

@@ -2,12 +2,15 @@ package io.twinlog.artemis;
 
 import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.Signals;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.activemq.artemis.core.config.FileDeploymentManager;
 import org.apache.activemq.artemis.core.config.impl.FileConfiguration;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -17,11 +20,19 @@ import org.apache.activemq.artemis.spi.core.security.ActiveMQJAASSecurityManager
 /** A real Artemis in a JVM of its own, set up by {@code broker.xml} and {@code login.config} alone. */
 final class BrokerProcess implements AutoCloseable {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** The broker's process makes a file of this name once it is in the state. */
+    enum State {
+        READY,
+        BRIDGED
+    }
 
     final String name;
     final int port;
 
     private final Path log;
+    private final String states;
     private final Process process;
 
     /** @param connect empty for a broker with no plugin, to compare with. Its users are in the folder's properties files */
@@ -39,6 +50,7 @@ final class BrokerProcess implements AutoCloseable {
         this.name = name;
         this.port = port;
         log = folder.resolve(name + ".log");
+        states = Files.createTempDirectory(folder, name) + "/";
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
@@ -57,7 +69,8 @@ final class BrokerProcess implements AutoCloseable {
                                         peerPort == 0 ? "/login.config" : "/clustered.config"),
                         BrokerProcess.class.getName(),
                         Boolean.toString(!connect.isEmpty()),
-                        peerPort == 0 ? "broker.xml" : "clustered.xml")
+                        peerPort == 0 ? "broker.xml" : "clustered.xml",
+                        states)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
@@ -75,9 +88,37 @@ final class BrokerProcess implements AutoCloseable {
         ActiveMQServer server = ActiveMQServers.newActiveMQServer(
                 configuration, null, new ActiveMQJAASSecurityManager(withPlugin ? "activemq" : "stock"), false);
         server.start();
-        System.out.println("The broker has started");
+        announce(arguments[2], State.READY, () -> server.isActive() && (!withPlugin || isAttached()));
+        announce(arguments[2], State.BRIDGED, () -> isBridged(server));
         System.in.readAllBytes();
         server.stop();
+    }
+
+    private static void announce(String prefix, State state, BooleanSupplier holds) {
+        Thread watcher = new Thread(() -> {
+            try {
+                if (Waiting.until(holds, PATIENCE)) {
+                    Files.createFile(Path.of(prefix + state));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        watcher.setDaemon(true);
+        watcher.start();
+    }
+
+    private static boolean isAttached() {
+        return TwinlogPlugin.storeOf("mqtt", null)
+                .map(store -> store.broker.ready())
+                .filter(ready -> ready.isDone() && !ready.isCompletedExceptionally())
+                .isPresent();
+    }
+
+    private static boolean isBridged(ActiveMQServer server) {
+        return server.isActive()
+                && server.getClusterManager().getClusterConnections().stream()
+                        .anyMatch(cluster -> !cluster.getNodes().isEmpty());
     }
 
     /** Nodes need a newer Netty than Artemis has, so theirs goes first on their class path. */
@@ -87,10 +128,17 @@ final class BrokerProcess implements AutoCloseable {
         return LocalCluster.up(folder, nodes);
     }
 
+    BrokerProcess await(State state) {
+        return await("become " + state, () -> Files.exists(Path.of(states + state)));
+    }
+
     BrokerProcess awaitLog(String text) {
-        if (!Waiting.until(() -> log().contains(text) || !process.isAlive(), Duration.ofMinutes(1))
-                || !process.isAlive()) {
-            throw new AssertionError(name + " did not log \"" + text + "\":\n" + log());
+        return await("log \"" + text + '"', () -> log().contains(text));
+    }
+
+    private BrokerProcess await(String what, BooleanSupplier holds) {
+        if (!Waiting.until(() -> holds.getAsBoolean() || !process.isAlive(), PATIENCE) || !process.isAlive()) {
+            throw new AssertionError(name + " did not " + what + ":\n" + log());
         }
         return this;
     }
@@ -107,10 +155,12 @@ final class BrokerProcess implements AutoCloseable {
         return process.info().totalCpuDuration().orElseThrow();
     }
 
-    void signal(String signal) throws IOException, InterruptedException {
-        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
-                .start()
-                .waitFor();
+    void freeze() {
+        Signals.freeze(List.of(process.toHandle()));
+    }
+
+    void wake() {
+        Signals.wake(List.of(process.toHandle()));
     }
 
     void stop() throws IOException, InterruptedException {

@@ -84,7 +84,8 @@ class ClusteredBrokersTest {
         String connect = String.join(",", cluster.seatAddresses());
         east = BrokerProcess.clustered(folder, "east", connect, ports, ports + 4);
         west = BrokerProcess.clustered(folder, "west", connect, ports + 4, ports);
-        List.of(east, west).forEach(broker -> broker.awaitLog("Twinlog admits").awaitLog("AMQ221027"));
+        List.of(east, west)
+                .forEach(broker -> broker.await(BrokerProcess.State.READY).await(BrokerProcess.State.BRIDGED));
         putUser("ada", KEY, true, "devices");
         // They may take any ID, so that only the refusal under test keeps them from displacing ada.
         for (String user : List.of("slow", "limited", "single", "pair", "dropped", "intercepted", "barred")) {
@@ -144,13 +145,13 @@ class ClusteredBrokersTest {
         }
 
         BareClient next;
-        east.signal("STOP");
+        east.freeze();
         try {
             sendAndLeave(as("moved"), "held up");
             connect(east.port, as("moved")).close();
             next = admitted(west.port, as("moved"));
         } finally {
-            east.signal("CONT");
+            east.wake();
         }
         assertThat(reader.receive()).isEqualTo("held up");
         assertStays(next, "moved", west);
@@ -161,12 +162,12 @@ class ClusteredBrokersTest {
         BareClient reader = admitted(east.port, as("meter-reader"));
         assertThat(reader.subscribe("readings")).isTrue();
         admitted(east.port, as("meter").username("single"));
-        east.signal("STOP");
+        east.freeze();
         try {
             sendAndLeave(as("meter").username("single"), "first");
             sendAndLeave(as("meter").username("single"), "second");
         } finally {
-            east.signal("CONT");
+            east.wake();
         }
         assertThat(List.of(reader.receive(), reader.receive())).containsExactlyInAnyOrder("first", "second");
     }
@@ -193,7 +194,7 @@ class ClusteredBrokersTest {
         BareClient reader = admitted(east.port, as("collector"));
         assertThat(reader.subscribe("backlog")).isTrue();
         BareClient next;
-        east.signal("STOP");
+        east.freeze();
         try {
             try (BareClient sensor = connect(east.port + 3, as("talkative"))) {
                 for (int i = 0; i < 20; i++) {
@@ -202,7 +203,7 @@ class ClusteredBrokersTest {
             }
             next = admitted(west.port, as("talkative"));
         } finally {
-            east.signal("CONT");
+            east.wake();
         }
         for (int i = 0; i < 20; i++) {
             assertThat(reader.receive().strip()).isEqualTo(Integer.toString(i));
@@ -217,13 +218,13 @@ class ClusteredBrokersTest {
         for (int i = 0; i < 10; i++) {
             owners.add(admitted(west.port, as("crowded" + i)));
         }
-        east.signal("STOP");
+        east.freeze();
         try {
             for (int i = 0; i < owners.size(); i++) {
                 crowd.add(connect(east.port, as("crowded" + i).username("pair")));
             }
         } finally {
-            east.signal("CONT");
+            east.wake();
         }
         List<Integer> answers = new ArrayList<>();
         for (BareClient client : crowd) {

@@ -492,11 +492,12 @@ class ClusteredQueuesTest {
     }
 
     private static ClientConsumer onceFree(ClientSession session, String queue) throws Exception {
+        Retries retries = new Retries();
         while (true) {
             try {
                 return patiently(() -> session.createConsumer(queue));
             } catch (ActiveMQSecurityException owned) {
-                Thread.sleep(50);
+                retries.pauseAfter(owned);
             }
         }
     }

@@ -43,8 +43,8 @@ final class ConnectBenchmark {
                 plugged.add(new BrokerProcess(folder, "plugin" + i, String.join(",", cluster.seatAddresses())));
                 drivers.add(new ConnectDriver());
             }
-            stock.forEach(broker -> broker.awaitLog("The broker has started"));
-            plugged.forEach(broker -> broker.awaitLog("The broker has started").awaitLog("Twinlog admits"));
+            stock.forEach(broker -> broker.await(BrokerProcess.State.READY));
+            plugged.forEach(broker -> broker.await(BrokerProcess.State.READY));
             for (int first = 0; first < devices * rounds; first += devices) {
                 System.out.println("stock " + time(stock, drivers, first, devices) + "    plugin "
                         + time(plugged, drivers, first, devices));

@@ -59,8 +59,7 @@ class DepartedClientsTest {
                 .connect();
         int ports = FreePorts.find(5);
         broker = BrokerProcess.clustered(folder, "only", String.join(",", cluster.seatAddresses()), ports, ports + 4)
-                .awaitLog("Twinlog admits")
-                .awaitLog("The broker has started");
+                .await(BrokerProcess.State.READY);
         for (String user : List.of("ada", "tardy", "tardy2")) {
             db.put(
                     "mqtt_users",
@@ -331,11 +330,11 @@ class DepartedClientsTest {
 
     /** The broker is paused, so the close has arrived when it reads the CONNECT. */
     private static void sendAndLeave(MqttMessage... packets) throws Exception {
-        broker.signal("STOP");
+        broker.freeze();
         try (BareClient device = new BareClient(broker.port)) {
             device.send(packets);
         } finally {
-            broker.signal("CONT");
+            broker.wake();
         }
     }
 }

@@ -17,6 +17,7 @@ import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -192,14 +193,30 @@ final class Fleet {
     void crash(Artemis broker) throws Exception {
         Path files = folder.resolve(broker.server.getConfiguration().getName());
         Path image = folder.resolve("image");
-        try (Stream<Path> all = Files.walk(files)) {
-            for (Path file : all.toList()) {
-                Files.copy(file, image.resolve(files.relativize(file)));
-            }
-        }
+        await(() -> copiesWhole(files, image));
         broker.server.stop();
         Folders.delete(files);
         Files.move(image, files);
+    }
+
+    /** False if the running journal has renamed or added a file meanwhile. */
+    private static boolean copiesWhole(Path files, Path image) {
+        Folders.delete(image);
+        try {
+            List<Path> before = listing(files);
+            for (Path file : before) {
+                Files.copy(file, image.resolve(files.relativize(file)));
+            }
+            return before.equals(listing(files));
+        } catch (IOException | UncheckedIOException renamed) {
+            return false;
+        }
+    }
+
+    private static List<Path> listing(Path folder) throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.sorted().toList();
+        }
     }
 
     /** On the journal and the port of one that has stopped. It lets everybody in. */
@@ -246,13 +263,14 @@ final class Fleet {
     ClientSession session(Artemis broker, String user, Commits commits) throws Exception {
         ServerLocator locator = opened(ActiveMQClient.createServerLocator("tcp://127.0.0.1:" + broker.port));
         locator.setConnectionCredentials(user, "key");
+        Retries retries = new Retries();
         while (true) {
             try {
                 return locator.createSessionFactory()
                         .createSession(
                                 user, "key", commits == Commits.BY_XA, commits == Commits.EACH_SEND, true, false, 0);
             } catch (ActiveMQSecurityException twinlogTookOverASecond) {
-                Thread.sleep(100);
+                retries.pauseAfter(twinlogTookOverASecond);
             }
         }
     }
@@ -268,12 +286,13 @@ final class Fleet {
 
     /** A broker waits only a second for Twinlog, so a client tries again. */
     static <T> T patiently(Callable<T> call) throws Exception {
+        Retries retries = new Retries();
         while (true) {
             try {
                 return call.call();
             } catch (ActiveMQIllegalStateException refusal) {
                 assertThat(refusal).hasMessageContaining("Twinlog");
-                Thread.sleep(100);
+                retries.pauseAfter(refusal);
             }
         }
     }

@@ -486,6 +486,7 @@ class ProtocolRulesTest {
 
     private static Connection connect(Jms protocol, String user) throws Exception {
         String address = "://127.0.0.1:" + broker.port();
+        Retries retries = new Retries();
         while (true) {
             ConnectionFactory factory = switch (protocol) {
                 case CORE -> new ActiveMQJMSConnectionFactory("tcp" + address, user, "key");
@@ -500,7 +501,7 @@ class ProtocolRulesTest {
                 return connection;
             } catch (JMSException refusal) {
                 assertThat(refusal).as("a login that took over a second").hasMessageNotContaining(REFUSAL);
-                Thread.sleep(100);
+                retries.pauseAfter(refusal);
             }
         }
     }
@@ -508,6 +509,7 @@ class ProtocolRulesTest {
     /** The answer to the last frame. */
     @SafeVarargs
     private static String stomp(Supplier<String>... frames) throws Exception {
+        Retries retries = new Retries();
         while (true) {
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.port());
                     Scanner answers = new Scanner(socket.getInputStream(), UTF_8).useDelimiter("\0")) {
@@ -524,7 +526,7 @@ class ProtocolRulesTest {
                     return answer;
                 }
             }
-            Thread.sleep(100);
+            retries.pauseAfter("no CONNECTED frame");
         }
     }
 

@@ -168,23 +168,31 @@ class SessionOwnersTest {
 
     /** It tries again while a broker has yet to list its sessions. */
     private static void assertRefused(Artemis broker, MqttMessage connect) throws IOException {
-        int answer;
-        do {
+        Retries retries = new Retries();
+        while (true) {
             try (BareClient client = new BareClient(broker.port())) {
-                answer = client.send(connect).answer();
+                int answer = client.send(connect).answer();
+                if (answer != MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE.byteValue()) {
+                    assertThat(answer)
+                            .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED.byteValue());
+                    return;
+                }
             }
-        } while (answer == MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE.byteValue());
-        assertThat(answer).isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED.byteValue());
+            retries.pauseAfter("the server is unavailable");
+        }
     }
 
     /** A broker hears of an assignment a moment after it is made. */
     private static BareClient onceAdmitted(MqttMessage connect) throws IOException {
+        Retries retries = new Retries();
         while (true) {
             BareClient client = new BareClient(east.port());
-            if (client.send(connect).answer() == 0) {
+            int answer = client.send(connect).answer();
+            if (answer == 0) {
                 return fleet.opened(client);
             }
             client.close();
+            retries.pauseAfter(answer);
         }
     }
 

@@ -93,7 +93,7 @@ class ThreeBrokersTest {
     }
 
     private static BrokerProcess awaitReady(BrokerProcess broker) {
-        return broker.awaitLog("The broker has started").awaitLog("Twinlog admits");
+        return broker.await(BrokerProcess.State.READY);
     }
 
     private static void addUser(String name, boolean enabled, String roles) {
@@ -287,11 +287,11 @@ class ThreeBrokersTest {
     @Test
     void aBrokerThatOutsleepsItsLeaseKeepsOnlyTheDevicesThatStayed() throws Exception {
         List<Device> sleepers = connectAll(1);
-        BROKERS.get(1).signal("STOP");
+        BROKERS.get(1).freeze();
         assertThat(Waiting.until(() -> owners().isEmpty(), PATIENCE)).isTrue();
         Device mover = connect(2, "dev-0", "ada", "key");
         assertThat(mover.awaitAnswer()).isTrue();
-        BROKERS.get(1).signal("CONT");
+        BROKERS.get(1).wake();
 
         awaitAgreement(IDS);
         assertThat(mover.isConnected()).isTrue();

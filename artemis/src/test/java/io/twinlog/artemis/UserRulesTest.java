@@ -54,7 +54,7 @@ class UserRulesTest {
         LocalCluster cluster = opened(BrokerProcess.startTwinlog(folder.resolve("cluster"), 1));
         db = opened(Twinlog.options(cluster.seatAddresses()).timeout(PATIENCE).connect());
         broker = opened(new BrokerProcess(folder, "broker", String.join(",", cluster.seatAddresses())));
-        broker.awaitLog("The broker has started").awaitLog("Twinlog admits");
+        broker.await(BrokerProcess.State.READY);
     }
 
     @AfterAll

@@ -226,12 +226,13 @@ public final class LocalCluster implements AutoCloseable {
         nodes(targets).forEach(node -> Folders.delete(process(node).data()));
     }
 
+    /** Returns when they are frozen. */
     public void pause(String... targets) {
-        signal("STOP", targets);
+        Signals.freeze(running(targets).values());
     }
 
     public void resume(String... targets) {
-        signal("CONT", targets);
+        Signals.wake(running(targets).values());
     }
 
     private Map<NodeSpec, ProcessHandle> running(String... targets) {
@@ -248,22 +249,6 @@ public final class LocalCluster implements AutoCloseable {
                 throw failure(node, "is still running after " + STOP_LIMIT.toSeconds() + " s");
             }
         });
-    }
-
-    private void signal(String name, String[] targets) {
-        Map<NodeSpec, ProcessHandle> running = running(targets);
-        if (running.isEmpty()) {
-            return;
-        }
-        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
-        running.values().forEach(handle -> command.add(Long.toString(handle.pid())));
-        try {
-            if (new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
-                throw new LaunchException("could not send SIG" + name + " to " + running.values());
-            }
-        } catch (IOException e) {
-            throw new LaunchException("cannot run sh", e);
-        }
     }
 
     public boolean isReady(String name) {

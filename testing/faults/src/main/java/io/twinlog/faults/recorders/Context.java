@@ -1,8 +1,7 @@
 package io.twinlog.faults.recorders;
 
 import io.twinlog.faults.stage.Stage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.twinlog.launcher.Signals;
 import java.util.List;
 import java.util.Random;
 
@@ -17,20 +16,9 @@ record Context(Stage stage, Operator operator, Loops loops, Random random) {
     }
 
     void freeze(Process process, int mostMillis) {
-        signal(process, "STOP");
+        Signals.freeze(List.of(process.toHandle()));
         loops.pause(mostMillis);
-        signal(process, "CONT");
-    }
-
-    private static void signal(Process process, String name) {
-        try {
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
-                    .start()
-                    .onExit()
-                    .join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Signals.wake(List.of(process.toHandle()));
     }
 
     /** Ends a service with SIGTERM or SIGKILL. */
