@@ -29,9 +29,16 @@ Reading found one more. The brokers' tests took a port from the kernel and gave 
 - **Crowding found more than reading.** None of the twelve failures was foreseen by reading the tests.
 - **Two were bugs of the product**, in what a busy node or its client tells the caller.
 
+## A second search, for 0.9.0
+
+- [A paused node answered once more](bugs/a-paused-node-answered-once-more.md), which failed a run of CI on a slower machine.
+- The tests of Artemis retried refusals without end in seven places, and the adapters' tests in one. A dead node then hung the run, and named nothing. Each now fails after two minutes, with the last refusal.
+- A broker in a process of its own counted as ready by three lines of its log. It now looks at its own state, and makes a file. The adapters' tests still wait for what the examples, Redis and RabbitMQ print.
+- `Fleet.crash` copied a running journal, whose files can be renamed meanwhile. It now copies again until the list of files has held still. That failure was never seen.
+- `.ci/run` stopped at its first failed stage, so each run showed one failure. It now runs them all, and the scripts share the lanes of the Java tests.
+
 ## What is left
 
 - HTTP routes have 3 s by default, and most tests over HTTP keep that. A harness that repeats every retryable refusal was not built, since it would hide the refusals that tests look for.
 - A starved lock manager hands the lead on. `StatusPageTest` and `CrowdTest` assume that it stays.
-- `Fleet.crash` copies a running Artemis's files, and would fail if one went meanwhile. That was not seen.
 - The scripts for upgrades, the tarball, the chart and `twinlog faults short` were not repeated in this way.

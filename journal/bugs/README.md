@@ -862,6 +862,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A seed waited for a command that its operator never gave](a-seed-waited-for-an-operator.md) | Fixed |
+| [A paused node answered once more](a-paused-node-answered-once-more.md) | Fixed |
 | [A test probed one HTTP thread, and wrote through another](a-test-probed-another-thread.md) | Fixed |
 | [A test waited for a version from before its first backup](a-test-awaited-a-version-before-its-backup.md) | Fixed |
 | [An emptied folder that kept `lost+found` was then refused](d7-emptied-volume-is-refused.md) | Fixed |
