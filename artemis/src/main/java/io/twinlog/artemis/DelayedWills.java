@@ -4,9 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.twinlog.broker.Arrivals;
 import io.twinlog.broker.Broker;
+import io.twinlog.broker.Fate;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.SealedPasswords;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,7 @@ final class DelayedWills {
 
     private final ActiveMQServer server;
     private final ConnectionLogins logins;
+    private final SessionStamps stamps;
     private final JournalMap journal;
     private final Broker broker;
     private final BoundedWait twinlog;
@@ -60,8 +63,9 @@ final class DelayedWills {
 
     private volatile boolean isClosed;
 
-    DelayedWills(ActiveMQServer server, Broker broker, ConnectionLogins logins) {
+    DelayedWills(ActiveMQServer server, Broker broker, ConnectionLogins logins, SessionStamps stamps) {
         this.server = server;
+        this.stamps = stamps;
         this.logins = logins;
         this.journal = new JournalMap(server, "twinlog.wills");
         this.broker = broker;
@@ -255,11 +259,18 @@ final class DelayedWills {
                                 server.getThreadPool());
     }
 
-    /** News may be late or lost. */
+    /** Whether the device is on another broker, or has been since its session here. News may be late or lost. */
     private CompletableFuture<Boolean> isElsewhere(String clientId) {
         return broker.owner(clientId)
-                .thenApply(owner ->
-                        owner.filter(its -> !its.broker().equals(broker.name())).isPresent());
+                .thenCombine(
+                        broker.sessionAudit().fateOf(clientId, stamps.lastOf(clientId), List.of()),
+                        (owner, fate) -> fate != Fate.CURRENT
+                                || owner.filter(its -> !its.broker().equals(broker.name()))
+                                        .isPresent());
+    }
+
+    boolean holdsOneOf(String clientId) {
+        return held.containsKey(clientId);
     }
 
     boolean holdsAny() {

@@ -76,9 +76,13 @@ final class MoveTimes {
                                 : nextId.getAsLong());
     }
 
-    /** The first ID that may be from after the move. */
-    long firstLate(String clientId) {
-        return moves.getOrDefault(clientId, 0L);
+    /** The first ID that may be from after the move. With no news, it may be older than every probe. */
+    synchronized long firstLate(String clientId) {
+        return moves.getOrDefault(clientId, firstId);
+    }
+
+    boolean hasNewsOf(String clientId) {
+        return moves.containsKey(clientId);
     }
 
     void forget(String clientId) {

@@ -4,8 +4,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.activemq.artemis.api.core.ActiveMQException;
 import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.filter.Filter;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
@@ -31,6 +37,8 @@ final class QueueGates {
 
     /** By each queue's ID, the ID of its first message that came too late, or {@link #REOPENED}. */
     private final JournalMap gates;
+    /** The names of the queues that are being made as copies of a peer's shut ones. */
+    private final Set<SimpleString> arriving = ConcurrentHashMap.newKeySet();
 
     QueueGates(ActiveMQServer server) {
         this.server = server;
@@ -48,12 +56,50 @@ final class QueueGates {
     }
 
     private List<Queue> known() {
+        return all().filter(queue -> gates.get(keyOf(queue)) != null).toList();
+    }
+
+    private Stream<Queue> all() {
         return server.getPostOffice()
                 .getAllBindings()
                 .filter(LocalQueueBinding.class::isInstance)
-                .map(binding -> ((LocalQueueBinding) binding).getQueue())
-                .filter(queue -> gates.get(keyOf(queue)) != null)
+                .map(binding -> ((LocalQueueBinding) binding).getQueue());
+    }
+
+    /** The copies of shut queues that a plugin of 0.8.0 stored with their filters. Their pages have those too, so they cannot be opened. */
+    List<Queue> shutForGood() {
+        return all().filter(queue -> gates.get(keyOf(queue)) == null && isCopyOfAShutOne(queue.getQueueConfiguration()))
                 .toList();
+    }
+
+    private static boolean isCopyOfAShutOne(QueueConfiguration queue) {
+        return String.valueOf(queue.getFilterString()).startsWith(SHUT)
+                && queue.getRoutingType() == RoutingType.MULTICAST
+                && !queue.isConfigurationManaged()
+                && SubscriptionName.of(queue.getName()).isPresent();
+    }
+
+    /** A peer that scales down makes its queues here with their present filters. The copy gets the open one, and a gate. */
+    void beforeCreate(QueueConfiguration queue) {
+        if (isCopyOfAShutOne(queue)) {
+            queue.setFilterString(queue.getFilterString().toString().substring(SHUT.length()));
+            arriving.add(queue.getName());
+        } else {
+            arriving.remove(queue.getName());
+        }
+    }
+
+    void afterCreate(Queue queue) throws ActiveMQException {
+        if (arriving.remove(queue.getName())) {
+            try {
+                synchronized (server.getPostOffice()) {
+                    // Its backlog has yet to come, and the peer has set the late messages aside.
+                    shut(queue, Long.MAX_VALUE);
+                }
+            } catch (Exception failure) {
+                throw new ActiveMQException("the queue " + queue.getName() + " cannot be shut: " + failure);
+            }
+        }
     }
 
     boolean isShut(Queue queue) {

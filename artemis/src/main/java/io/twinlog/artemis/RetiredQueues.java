@@ -184,6 +184,10 @@ final class RetiredQueues {
                 .flatMap(session -> queuesOf(session).stream())
                 .collect(Collectors.toSet());
         shut.stream().filter(queue -> !stored.contains(queue)).forEach(this::destroy);
+        for (Queue deaf : gates.shutForGood()) {
+            gates.shut(deaf, 0);
+            destroy(deaf);
+        }
     }
 
     private void destroy(Queue queue) {

@@ -6,14 +6,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.activemq.artemis.core.protocol.mqtt.MQTTProtocolManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 
 /** Runs a broker's {@link SessionAudit} again and again, since Artemis tells no plugin that a session has expired. */
-record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, SessionStamps stamps)
-        implements Runnable {
+record SessionAuditor(ActiveMQServer server, SessionAudit audit, SessionShelf shelf) implements Runnable {
     private static final long START_POLL_MILLIS = 100;
+
+    SessionStamps stamps() {
+        return shelf.stamps();
+    }
 
     /** Until it is interrupted. */
     @Override
@@ -22,7 +25,10 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
     }
 
     long auditOnce() throws InterruptedException {
-        Map<String, MQTTSessionState> states = awaitMqtt().getStateManager().getSessionStates();
+        awaitMqtt();
+        SessionStamps stamps = stamps();
+        Map<String, MQTTSessionState> states = StoredSession.whileRunning(
+                server, () -> MQTTStateManager.getInstance(server).getSessionStates());
         Set<String> lasting = states.entrySet().stream()
                 .filter(state -> state.getValue().getClientSessionExpiryInterval() != 0)
                 .map(Map.Entry::getKey)
@@ -32,21 +38,15 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, LocalIds ids, S
                 .toList();
         audit.stampsFor(unstamped).forEach(stamps::putIfAbsent);
         // A connection leaves its session behind, so it is looked for first.
-        Predicate<String> isPresent = clientId ->
-                ids.has(clientId) || StoredSession.of(server, clientId).isPresent();
+        Predicate<String> isPresent = clientId -> shelf.ids().has(clientId) || shelf.needsRecordOf(clientId);
         long rows = audit.run(lasting, isPresent, stamps::of);
         stamps.keepOnly(isPresent);
         return rows;
     }
 
     /** A broker with no acceptor for MQTT has not loaded its sessions. */
-    MQTTProtocolManager awaitMqtt() throws InterruptedException {
-        while (true) {
-            MQTTProtocolManager mqtt =
-                    server.isActive() ? ArtemisSide.managersOf(server).findAny().orElse(null) : null;
-            if (mqtt != null) {
-                return mqtt;
-            }
+    void awaitMqtt() throws InterruptedException {
+        while (!server.isActive() || ArtemisSide.managersOf(server).findAny().isEmpty()) {
             Thread.sleep(START_POLL_MILLIS);
         }
     }

@@ -8,8 +8,8 @@ import io.twinlog.protocol.Version;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
@@ -26,7 +26,8 @@ record SessionShelf(
         SessionStamps stamps,
         SubscriptionQueues subscriptions,
         RetiredQueues retired,
-        MoveTimes moves)
+        MoveTimes moves,
+        DelayedWills wills)
         implements EndedSessions.Shelf {
     /** Loads them before the first acceptor does, which then does so again. Returns whether there are any. */
     boolean loadEarly() throws Exception {
@@ -38,22 +39,24 @@ record SessionShelf(
 
     @Override
     public Set<String> clientIds() {
-        return whileRunning(
+        return StoredSession.whileRunning(
+                server,
                 () -> MQTTStateManager.getInstance(server).getSessionStates().keySet());
     }
 
-    private <T> T whileRunning(Supplier<T> look) {
-        T seen = look.get();
-        ActiveMQServer.SERVER_STATE state = server.getState();
-        if (state == ActiveMQServer.SERVER_STATE.STOPPING || state == ActiveMQServer.SERVER_STATE.STOPPED) {
-            throw new IllegalStateException("a broker that stops forgets its sessions, though its journal keeps them");
-        }
-        return seen;
+    /** The row says whether the device of a held will has been elsewhere. A session leaves that will behind, so it is looked for first. */
+    @Override
+    public boolean needsRecordOf(String clientId) {
+        return find(clientId).isPresent() || wills.holdsOneOf(clientId);
+    }
+
+    private Optional<StoredSession> find(String clientId) {
+        return StoredSession.whileRunning(server, () -> StoredSession.of(server, clientId));
     }
 
     @Override
     public @Nullable String stampOf(String clientId) {
-        return whileRunning(() -> Optional.ofNullable(stamps.of(clientId))).orElse(null);
+        return stamps.of(clientId);
     }
 
     @Override
@@ -94,13 +97,15 @@ record SessionShelf(
 
     /** Takes from the ID's stored session all that a new connection must not resume. No other connection may be using it. */
     CompletableFuture<?> prepare(String clientId, Login login, Fate fate) {
-        StoredSession stored = StoredSession.of(server, clientId).orElse(null);
+        StoredSession stored = find(clientId).orElse(null);
         long firstLate = moves.firstLate(clientId);
         if (stored == null || fate != Fate.CURRENT) {
             onCurrent(clientId);
         }
         if (stored == null) {
-            return CompletableFuture.completedFuture(true);
+            return StoredSession.hasExchanges(server, clientId)
+                    ? BrokerTask.start(server, () -> StoredSession.forgetExchanges(server, clientId))
+                    : CompletableFuture.completedFuture(true);
         } else if (fate == Fate.ENDED) {
             return BrokerTask.start(server, () -> discard(stored));
         } else if (fate == Fate.OUTDATED) {
@@ -124,6 +129,22 @@ record SessionShelf(
         return !isOutdated ? judged : isCleanStart ? Fate.ENDED : Fate.OUTDATED;
     }
 
+    /** A peer that scales down sends its sessions' records. Each would replace that of this broker's own session at the next start. */
+    void afterSend(Message message) throws ActiveMQException {
+        if (!MQTTUtil.MQTT_SESSION_STORE.equals(message.getAddress())) {
+            return;
+        }
+        StoredSession own = StoredSession.of(server, message.getStringProperty(Message.HDR_LAST_VALUE_NAME))
+                .orElse(null);
+        try {
+            if (own != null) {
+                own.storeAgain();
+            }
+        } catch (Exception failure) {
+            throw new ActiveMQException("a session's record cannot be stored again: " + failure);
+        }
+    }
+
     void onConsumer(ServerConsumer consumer) throws ActiveMQException {
         ServerSession session = server.getSessionByID(consumer.getSessionID());
         if (session == null || !(session.getRemotingConnection() instanceof MQTTConnection client)) {
@@ -144,8 +165,7 @@ record SessionShelf(
     }
 
     private CompletableFuture<?> change(String clientId, Change change) {
-        StoredSession stored =
-                whileRunning(() -> StoredSession.of(server, clientId)).orElse(null);
+        StoredSession stored = find(clientId).orElse(null);
         subscriptions.beforeAnEnd();
         return stored == null
                 ? CompletableFuture.completedFuture(true)

@@ -1,6 +1,7 @@
 package io.twinlog.artemis;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
@@ -51,10 +52,15 @@ final class SessionStamps {
     /** Null if there is no session, or it ends with its connection and has none. A stamp outlasts an expired session, and then counts for nothing. */
     @Nullable
     String of(String clientId) {
-        return StoredSession.of(server, clientId)
+        return StoredSession.whileRunning(server, () -> StoredSession.of(server, clientId))
                 .map(session -> Optional.ofNullable(stamps().get(clientId))
                         .orElse(session.state().getClientSessionExpiryInterval() == 0 ? null : NONE))
                 .orElse(null);
+    }
+
+    /** That of the ID's last session, which may have expired. It stays for as long as the ID is present for {@link #keepOnly}. */
+    String lastOf(String clientId) {
+        return Objects.requireNonNullElse(stamps().get(clientId), NONE);
     }
 
     /** It blocks. */

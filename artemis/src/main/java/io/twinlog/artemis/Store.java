@@ -2,6 +2,7 @@ package io.twinlog.artemis;
 
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.EndedSessions;
+import io.twinlog.broker.Fate;
 import io.twinlog.broker.SessionClaim;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,8 @@ final class Store implements AutoCloseable {
     final DelayedWills wills;
     final RetiredQueues retired;
     final SessionShelf shelf;
+    /** Discards and retires the sessions that end or move. */
+    final Thread follower = new Thread(this::followEnds, "twinlog-ended-sessions");
 
     private final Settings settings;
     final ActiveMQServer server;
@@ -31,6 +34,7 @@ final class Store implements AutoCloseable {
     private final VersionProbe probe;
     private final EndedSessions ended;
     private final List<Thread> threads;
+    private final CompletableFuture<Boolean> activation = new CompletableFuture<>();
     private volatile boolean isActive;
 
     Store(Settings settings, ActiveMQServer server) {
@@ -42,24 +46,24 @@ final class Store implements AutoCloseable {
                 .ttl(settings.ttl())
                 .onNewUsers(caches::forget)
                 .leavesUnknownUsers(settings.otherUsers())
+                .passiveUntil(activation)
                 .open();
         this.queues = settings.queues().isEmpty() ? null : new SharedQueues(server, broker, settings.queues());
         this.subscriptions = new SubscriptionQueues(server);
         this.sessions = new SessionRules(server, queues, subscriptions);
         this.connectionLogins = new ConnectionLogins(broker.logins(), caches, sessions::onNewRights);
         this.server = server;
-        this.wills = new DelayedWills(server, broker, connectionLogins);
+        SessionStamps stamps = new SessionStamps(server, subscriptions);
+        this.wills = new DelayedWills(server, broker, connectionLogins, stamps);
         this.check = wills.after(sessions.checkBy(connectionLogins));
-        this.auditor = new SessionAuditor(server, broker.sessionAudit(), ids, new SessionStamps(server, subscriptions));
         this.retired = new RetiredQueues(server, subscriptions);
         MoveTimes moves = new MoveTimes(() -> server.getStorageManager().generateID(), System::nanoTime);
         this.probe = new VersionProbe(server, broker, moves);
-        this.shelf = new SessionShelf(server, ids, auditor.stamps(), subscriptions, retired, moves);
+        this.shelf = new SessionShelf(server, ids, stamps, subscriptions, retired, moves, wills);
+        this.auditor = new SessionAuditor(server, broker.sessionAudit(), shelf);
         this.ended = new EndedSessions(broker, shelf);
         this.threads = List.of(
-                new Thread(auditor, "twinlog-session-audit"),
-                new Thread(this::followEnds, "twinlog-ended-sessions"),
-                new Thread(this::stayInTouch, "twinlog-probe"));
+                new Thread(auditor, "twinlog-session-audit"), follower, new Thread(this::stayInTouch, "twinlog-probe"));
         for (Thread thread : threads) {
             thread.setDaemon(true);
             thread.start();
@@ -148,6 +152,7 @@ final class Store implements AutoCloseable {
     void onActive() {
         probe.onStart();
         isActive = true;
+        activation.complete(true);
         wills.load();
         Optional.ofNullable(queues).ifPresent(SharedQueues::onActive);
     }
@@ -155,6 +160,7 @@ final class Store implements AutoCloseable {
     /** The plugin ends its work on a broker whose journal is still open. */
     void onInactive() {
         isActive = false;
+        wills.close();
         auditor.stamps().noteStop();
     }
 
@@ -166,9 +172,19 @@ final class Store implements AutoCloseable {
         return settings.tables().equals(name);
     }
 
-    /** It is not, as far as the caller can know, if Twinlog does not answer. */
-    CompletableFuture<Boolean> isFree(String clientId) {
-        return broker.owner(clientId).handle((owner, error) -> error == null && owner.isEmpty());
+    /**
+     * Whether a client that Twinlog has not admitted may use its ID here. It may not if Twinlog does not answer, or to resume a session
+     * that its device has left, whose consumers would draw the live one's messages.
+     */
+    CompletableFuture<Boolean> isFree(String clientId, boolean resumes) {
+        CompletableFuture<Fate> fate = resumes
+                ? broker.sessionAudit()
+                        .fateOf(clientId, shelf.stamps().lastOf(clientId), List.of())
+                        .thenApply(judged -> shelf.fateOf(clientId, judged, false))
+                : CompletableFuture.completedFuture(Fate.CURRENT);
+        return broker.owner(clientId)
+                .thenCombine(fate, (owner, its) -> owner.isEmpty() && its == Fate.CURRENT)
+                .exceptionally(outage -> false);
     }
 
     @Override

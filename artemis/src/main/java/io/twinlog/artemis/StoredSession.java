@@ -5,6 +5,8 @@ import io.twinlog.broker.policy.Rights;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
@@ -24,6 +26,16 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
         MQTTStateManager manager = MQTTStateManager.getInstance(server);
         return Optional.ofNullable(manager.getSessionStateIfExists(clientId))
                 .map(state -> new StoredSession(server, manager, state));
+    }
+
+    /** Gives what a look at the sessions has seen, unless the broker has begun to stop. Tell Twinlog of no other. */
+    static <T> T whileRunning(ActiveMQServer server, Supplier<T> look) {
+        T seen = look.get();
+        ActiveMQServer.SERVER_STATE state = server.getState();
+        if (state == ActiveMQServer.SERVER_STATE.STOPPING || state == ActiveMQServer.SERVER_STATE.STOPPED) {
+            throw new IllegalStateException("a broker that stops forgets its sessions, though its journal keeps them");
+        }
+        return seen;
     }
 
     /** Their queued messages go with them. MQTT has no way to tell the client. */
@@ -70,6 +82,14 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
                 .map(server.getPostOffice()::getDuplicateIDCache);
     }
 
+    void storeAgain() throws Exception {
+        synchronized (state) {
+            if (state.equals(manager.getSessionStateIfExists(state.getClientId()))) {
+                manager.storeDurableState(state);
+            }
+        }
+    }
+
     /** Ends it as if it had expired. No connection may be using it. */
     void discard() throws Exception {
         synchronized (state) {
@@ -87,16 +107,31 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
         synchronized (state) {
             state.setWill(false);
             manager.removeDurableSubscriptionState(clientId);
-            manager.clearPacketIdCorrelation(clientId);
-            for (PacketIdCache.TYPE kind : PacketIdCache.TYPE.values()) {
-                server.getPostOffice()
-                        .deleteDuplicateCache(
-                                PacketIdCache.getCacheName(server.getInternalNamingPrefix(), clientId, kind));
-            }
+            forgetExchanges(server, clientId);
             manager.removeSessionState(clientId, state);
         }
         // Twinlog is about to forget that it was stale.
         server.getStorageManager().waitOnOperations();
+    }
+
+    /** Artemis keeps these apart from the session, and so still has them if that had no subscription at its last stop. */
+    static boolean hasExchanges(ActiveMQServer server, String clientId) {
+        return MQTTStateManager.getInstance(server).packetIdCorrelationExistsForClient(clientId)
+                || cacheNames(server, clientId).stream().anyMatch(server.getPostOffice()::duplicateIDCacheExists);
+    }
+
+    /** The open numbers of both directions. No connection may be using the ID. */
+    static void forgetExchanges(ActiveMQServer server, String clientId) throws Exception {
+        MQTTStateManager.getInstance(server).clearPacketIdCorrelation(clientId);
+        for (SimpleString cache : cacheNames(server, clientId)) {
+            server.getPostOffice().deleteDuplicateCache(cache);
+        }
+    }
+
+    private static List<SimpleString> cacheNames(ActiveMQServer server, String clientId) {
+        return Stream.of(PacketIdCache.TYPE.values())
+                .map(kind -> PacketIdCache.getCacheName(server.getInternalNamingPrefix(), clientId, kind))
+                .toList();
     }
 
     private boolean endSubscriptions(Predicate<String> which) throws Exception {

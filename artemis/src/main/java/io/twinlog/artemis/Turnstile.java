@@ -10,6 +10,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
@@ -88,6 +89,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     /** Set once all that is left is to deliver its packets, which no later connection need cut short. */
     private boolean onlyDelivers;
 
+    /** Set if it was not admitted, and has no session that lasts. Its consumers would take messages, which would end with it. */
+    private boolean mayNotSubscribe;
     /** Set if the client had left before Artemis got its CONNECT, and has a session that lasts. */
     private @Nullable Resends resends;
 
@@ -228,7 +231,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private void passOn(MqttMessage packet) {
         Repeats known = repeats;
-        if (resends != null) {
+        if (mayNotSubscribe && packet instanceof MqttSubscribeMessage) {
+            return;
+        } else if (resends != null) {
             resends.filter(packet).ifPresent(rest -> artemis.read(sessionId, rest));
         } else if (known == null) {
             artemis.read(sessionId, packet);
@@ -324,7 +329,11 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         String clientId = clientId();
         Fate fate = store.shelf.fateOf(
                 clientId, verdict.fate(), connect().variableHeader().isCleanSession());
-        replaced = fate == Fate.OUTDATED ? clientId : null;
+        if (fate == Fate.OUTDATED) {
+            replaced = clientId;
+            // The watch may have yet to bring the news.
+            store.shelf.onMoved(clientId, claim.movedAt());
+        }
         return then(prepareSession(fate), prepared -> artemis.awaiting(store.stamp(clientId, verdict.newStamp())));
     }
 
@@ -356,7 +365,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         onlyDelivers = true;
         return isRefused || ids.isOvertaken(clientId(), this)
                 ? prepareDeliveryAs(false)
-                : then(store.isFree(clientId()), this::prepareDeliveryAs);
+                : then(store.isFree(clientId(), artemis.wouldResume(connect())), this::prepareDeliveryAs);
     }
 
     private CompletableFuture<?> prepareDeliveryAs(boolean itself) {
@@ -386,6 +395,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         state = State.CONNECTING;
         boolean goesOn = Connects.sessionGoesOn(connect());
         boolean isCutShort = onlyDelivers && goesOn && !artemis.wouldResume(connect());
+        mayNotSubscribe = onlyDelivers && (isCutShort || !goesOn);
         artemis.connect(isCutShort ? Connects.withNoSession(connect()) : connect(), idIsAssigned);
         // A made-up ID leaves the real session as it is, whatever this CONNECT says of its end.
         boolean mayRepeat = sessionLasts && (idIsMadeUp || goesOn);

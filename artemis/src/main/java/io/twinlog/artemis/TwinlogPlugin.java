@@ -265,10 +265,12 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             Message message,
             boolean direct,
             boolean noAutoCreateQueue,
-            RoutingStatus result) {
+            RoutingStatus result)
+            throws ActiveMQException {
         Store open = store;
         if (open != null) {
             open.retired.gates.afterSend(message);
+            open.shelf.afterSend(message);
         }
         if (transaction != null) {
             LocalReceipts.afterSend(session, transaction);
@@ -320,9 +322,18 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     public void beforeCreateQueue(QueueConfiguration queue) throws ActiveMQException {
         Store open = store;
         if (open != null) {
+            open.retired.gates.beforeCreate(queue);
             open.subscriptions.beforeCreate(queue);
         }
         withQueues(queues -> queues.beforeCreate(queue));
+    }
+
+    @Override
+    public void afterCreateQueue(Queue queue) throws ActiveMQException {
+        Store open = store;
+        if (open != null) {
+            open.retired.gates.afterCreate(queue);
+        }
     }
 
     @Override

@@ -26,7 +26,9 @@ class MoveTimesTest {
         times.onMoved("pump", at(110));
         assertThat(times.firstLate("pump")).isEqualTo(106);
         times.forget("pump");
-        assertThat(times.firstLate("pump")).as("with no news").isZero();
+        assertThat(times.firstLate("pump"))
+                .as("with no news, all since the start")
+                .isEqualTo(100);
     }
 
     @Test

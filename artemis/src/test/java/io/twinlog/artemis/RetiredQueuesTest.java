@@ -218,7 +218,7 @@ class RetiredQueuesTest extends MovingDevice {
     void aBacklogOutlastsAReturnToABrokerOfTheLastRelease() throws Exception {
         MoveTimes times = leaveABacklog(topic);
         visitAsInTheLastRelease();
-        await(() -> times.firstLate(id) > 0);
+        await(() -> times.hasNewsOf(id));
         publish(home, "unwanted");
 
         assertThatTheBacklogIsAll(topic);

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ public final class Broker implements AutoCloseable {
         private Login.Kind logins = Login.Kind.PASSWORD;
         private @Nullable Executor loginThread;
         private Function<Options, Twinlog> connector = Options::connect;
+        private CompletableFuture<?> active = NOW;
 
         private Builder(String name, List<String> addresses, Function<List<String>, Options> client) {
             this.name = name;
@@ -90,6 +92,12 @@ public final class Broker implements AutoCloseable {
          */
         public Builder loginsOn(Executor thread) {
             loginThread = thread;
+            return this;
+        }
+
+        /** For a backup, which has its primary's name. Until then it checks logins, but answers nobody under that name. */
+        public Builder passiveUntil(CompletableFuture<?> isActive) {
+            active = isActive;
             return this;
         }
 
@@ -451,7 +459,7 @@ public final class Broker implements AutoCloseable {
         attachment = rules.thenCompose(watching -> unlistedSessions
                 .read(client)
                 .thenCompose(read -> registry.openAsync())
-                .thenCompose(open -> questions.announce(client, open).thenApply(announced -> open))
+                .thenCompose(open -> announce(client, open).thenApply(announced -> open))
                 .thenApply(open -> {
                     Attachment opened = new Attachment(
                             open,
@@ -468,6 +476,16 @@ public final class Broker implements AutoCloseable {
                     return opened.registry().ended();
                 })
                 .whenComplete((cause, error) -> attachLater(cause != null ? cause : TwinlogException.unwrap(error)));
+    }
+
+    private CompletableFuture<?> announce(Twinlog client, Registry open) {
+        return onceActive(() -> open.ended().toCompletableFuture().isDone() ? NOW : questions.announce(client, open));
+    }
+
+    /** Only an active broker waits for the step. */
+    private CompletableFuture<?> onceActive(Supplier<CompletableFuture<?>> step) {
+        CompletableFuture<?> done = settings.active.thenCompose(now -> step.get());
+        return settings.active.isDone() ? done : NOW;
     }
 
     Throwable withAdvice(Throwable error) {
@@ -493,9 +511,7 @@ public final class Broker implements AutoCloseable {
                 news.watch(client, policies),
                 started.watch(),
                 started.bans.watch(),
-                new Inquiries(client, settings.tables).watch(this),
                 versions.watch(client),
-                questions.watch(client),
                 // No subject is empty, so this one tells only of a drop.
                 new TableWatch(
                         client,
@@ -506,10 +522,15 @@ public final class Broker implements AutoCloseable {
                             var unused =
                                     attachment.thenAccept(open -> open.counts().writeAllAgain());
                         }));
-        return CompletableFuture.allOf(Stream.concat(watches, unlistedSessions.watches(client))
-                        .map(TableWatch::start)
-                        .toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(
+                        startAll(Stream.concat(watches, unlistedSessions.watches(client))),
+                        onceActive(() -> startAll(Stream.of(
+                                new Inquiries(client, settings.tables).watch(this), questions.watch(client)))))
                 .thenApply(all -> started);
+    }
+
+    private static CompletableFuture<?> startAll(Stream<TableWatch> watches) {
+        return CompletableFuture.allOf(watches.map(TableWatch::start).toArray(CompletableFuture<?>[]::new));
     }
 
     /** An admission has missed a table. */

@@ -30,6 +30,11 @@ public final class EndedSessions {
     public interface Shelf {
         Set<String> clientIds();
 
+        /** Whether the ID's row must go on naming this broker. */
+        default boolean needsRecordOf(String clientId) {
+            return clientIds().contains(clientId);
+        }
+
         @Nullable
         String stampOf(String clientId);
 
@@ -141,9 +146,7 @@ public final class EndedSessions {
         SessionRule.Stored stored = storedFor(clientId);
         Fate fate = rule.fateAtRest(stored);
         if (fate == Fate.OUTDATED) {
-            Moment at = holders.begunAt();
-            shelf.onMoved(
-                    clientId, at != null && at.cluster() == broker.db().clusterId() ? at.version() : Version.ZERO);
+            shelf.onMoved(clientId, holders.movedAt(broker.db().clusterId()));
         } else if (rule.fateOf(stored) == Fate.OUTDATED) {
             // A broker of 0.7.0 gives no time to a device's return.
             shelf.onMoved(clientId, changedAt);
@@ -201,7 +204,10 @@ public final class EndedSessions {
     private CompletableFuture<?> obey(String clientId, Holders holders) {
         return switch (ruleFor(holders).fateAtRest(storedFor(clientId))) {
             case CURRENT -> CompletableFuture.completedFuture(true);
-            case OUTDATED -> shelf.retire(clientId);
+            case OUTDATED -> {
+                shelf.onMoved(clientId, holders.movedAt(broker.db().clusterId()));
+                yield shelf.retire(clientId);
+            }
             case ENDED -> shelf.discard(clientId);
         };
     }
@@ -209,9 +215,8 @@ public final class EndedSessions {
     private void unmark(List<String> clientIds) throws InterruptedException {
         var unused = CallersThread.await(thread -> rows().change(
                         clientIds.stream().filter(Rows::fitsAKey).toList(),
-                        (clientId, row) -> shelf.clientIds().contains(clientId)
-                                ? row
-                                : row.afterDiscarding(List.of(broker.name())),
+                        (clientId, row) ->
+                                shelf.needsRecordOf(clientId) ? row : row.afterDiscarding(List.of(broker.name())),
                         thread));
     }
 

@@ -2,6 +2,7 @@ package io.twinlog.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twinlog.protocol.Version;
 import io.twinlog.registry.Claimant;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -42,6 +43,11 @@ record Holders(
     @Nullable
     Moment endedAt() {
         return cleanStarts.isEmpty() ? null : cleanStarts.last().began();
+    }
+
+    /** That of the device's last move, or {@link Version#ZERO} if it is unknown. */
+    Version movedAt(long presentCluster) {
+        return begunAt != null && begunAt.cluster() == presentCluster ? begunAt.version() : Version.ZERO;
     }
 
     boolean isEmpty() {

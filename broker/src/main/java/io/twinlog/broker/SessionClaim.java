@@ -7,6 +7,7 @@ import io.twinlog.broker.SessionRule.Stampless;
 import io.twinlog.broker.SessionRule.Stored;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Arrival;
 import io.twinlog.registry.Claimant;
@@ -147,6 +148,11 @@ public final class SessionClaim {
     /** A text that is the same for all the sessions since the last clean start that ended one, which may be this request. */
     public Optional<String> lastCleanStart() {
         return Optional.ofNullable(marked().endedAt()).map(Moment::toString);
+    }
+
+    /** For an {@linkplain Fate#OUTDATED outdated} session: when its device moved, or {@link Version#ZERO} if that is unknown. */
+    public Version movedAt() {
+        return row.movedAt(table.clusterId);
     }
 
     /** Whether another broker has yet to discard a session that an earlier request ended. */

@@ -1,0 +1,280 @@
+package io.twinlog.artemis;
+
+import static io.twinlog.artemis.Fleet.await;
+import static io.twinlog.client.Columns.with;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.twinlog.artemis.Fleet.Artemis;
+import io.twinlog.broker.Inquiries;
+import io.twinlog.client.Steps;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.activemq.artemis.api.core.QueueConfiguration;
+import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.server.ActivateCallback;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.ActiveMQServers;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerConsumerPlugin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only an active broker acts, and only for a client that it has admitted. */
+class StopsAndReturnsTest extends MovingDevice {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConnectThatBreaksOffDrawsNoBacklog(boolean findsAnOutdatedSession) throws Exception {
+        use(Brokers.CLUSTERED);
+        if (findsAnOutdatedSession) {
+            leave(connect(away, false));
+        }
+        leaveABacklog(topic);
+        BareClient reader = fleet.device(away, "r" + id, "office");
+        assertThat(reader.subscribe("end/" + id)).isTrue();
+        // No broker knows it yet, so its check waits for Twinlog. Its pattern opens any session to it.
+        fleet.addUser(id, "#");
+        Steps entitle = new Steps();
+        entitle.update("fleet_users", with("name", id).and("clientIds", id));
+        fleet.db.run(entitle);
+        List<String> consumed = new CopyOnWriteArrayList<>();
+        ActiveMQServerConsumerPlugin witness = new ActiveMQServerConsumerPlugin() {
+            @Override
+            public void afterCreateConsumer(ServerConsumer consumer) {
+                consumed.add(consumer.getQueueAddress().toString());
+            }
+        };
+        away.server().registerBrokerPlugin(witness);
+
+        fleet.cluster.pause("n1");
+        try (BareClient hasty = new BareClient(away.port())) {
+            MqttMessage subscribe = MqttMessageBuilders.subscribe()
+                    .messageId(2)
+                    .addSubscription(MqttQoS.AT_LEAST_ONCE, topic)
+                    .build();
+            hasty.send(lasting().username(id).build(), subscribe, BareClient.message("end/" + id, "heard"))
+                    .hangUp();
+        } finally {
+            fleet.cluster.resume("n1");
+        }
+
+        assertThat(reader.receive()).isEqualTo("heard");
+        away.server().unRegisterBrokerPlugin(witness);
+        assertThat(consumed).doesNotContain(topic);
+        assertThat(connect(home, true).receive()).isEqualTo("backlog");
+    }
+
+    @Test
+    void aQueueThatAScaleDownBringsGivesItsBacklogAndTakesNewMessages() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        leave(connect(away, false));
+        awaitRetirement();
+        scaleDown();
+        publish(away, "unwanted");
+
+        BareClient device = connect(away, true);
+        subscribe(device, topic);
+        publish(away, "new");
+        assertThat(List.of(device.receive(), device.receive())).containsExactly("backlog", "new");
+    }
+
+    @Test
+    void andItsSessionDoesNotReplaceTheLiveOne() throws Exception {
+        useANewPair();
+        leaveABacklog("old/" + id, List.of());
+        BareClient device = connect(away, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        leave(device);
+        scaleDown();
+        away.server().stop();
+        away.server().start();
+
+        assertThat(SubscriptionQueues.filtersOf(
+                        StoredSession.of(away.server(), id).orElseThrow().state()))
+                .containsExactly(topic);
+    }
+
+    private void useANewPair() throws Exception {
+        List<Artemis> pair = fleet.startPair("leaving" + id, "staying" + id);
+        home = pair.get(0);
+        away = pair.get(1);
+    }
+
+    private void scaleDown() throws Exception {
+        home.server().getActiveMQServerControl().scaleDown("peer" + away.port());
+        await(() -> home.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
+    }
+
+    @Test
+    void aCopyThatTheLastReleaseStoredShutIsSetAside() throws Exception {
+        home.server().stop();
+        ActiveMQServer plain = fleet.startWithoutThePlugin(home);
+        plain.createQueue(QueueConfiguration.of(id + "." + topic)
+                .setAddress(topic)
+                .setRoutingType(RoutingType.MULTICAST)
+                .setFilterString("FALSE AND TRUE"));
+        plain.stop();
+        home.server().start();
+
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        assertThat(queues()).extracting(Queue::getFilter).noneMatch(MovingDevice::isShut);
+        publish(home, "new");
+        assertThat(device.receive()).isEqualTo("new");
+    }
+
+    @Test
+    void anAuditThatMeetsAStopErasesNoRecord() throws Exception {
+        BareClient device = connect(home, false);
+        Store store = storeOfTheDevice();
+        leave(device);
+        await(() -> !store.ids.has(id));
+        ActiveMQServer server = home.server();
+        ActivateCallback lateAudit = new ActivateCallback() {
+            @Override
+            public void preDeActivate() {
+                // Artemis does this a moment later, in no fixed order with a plugin's callbacks.
+                MQTTStateManager.removeInstance(server);
+                var unused = catchThrowable(store.auditor::auditOnce);
+            }
+        };
+        server.registerActivateCallback(lateAudit);
+        server.stop();
+        server.unregisterActivateCallback(lateAudit);
+        boolean isOnRecord = fleet.db.get("fleet_sessions", with("client", id)).isPresent();
+        server.start();
+
+        assertThat(isOnRecord).isTrue();
+        connect(home, true);
+    }
+
+    @Test
+    void aBrokerThatIsNotActiveAnswersNobody() {
+        ActiveMQServer backup =
+                ActiveMQServers.newActiveMQServer(new ConfigurationImpl().setJMXManagementEnabled(false), false);
+        TwinlogPlugin plugin = new TwinlogPlugin();
+        plugin.init(Map.of("connect", String.join(",", fleet.cluster.seatAddresses()), "tables", "spare"));
+        plugin.registered(backup);
+        try {
+            Store store = TwinlogPlugin.storeOf("spare", null).orElseThrow();
+            await(() ->
+                    store.broker.ready().handle((ready, error) -> error == null).join());
+
+            assertThat(new Inquiries(fleet.db, "spare").ask(id, null)).isEmpty();
+        } finally {
+            plugin.unregistered(backup);
+        }
+    }
+
+    @Test
+    void aNumberEndsWithItsSession() throws Exception {
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        device.send(MqttMessageBuilders.unsubscribe()
+                .messageId(3)
+                .addTopicFilter(topic)
+                .build());
+        device.await(MqttMessageType.UNSUBACK);
+        device.send(ofQos2("first")).await(MqttMessageType.PUBREC);
+        home.server().stop();
+        home.server().start();
+        BareClient reader = fleet.device(home, "r" + id, "office");
+        assertThat(reader.subscribe(topic)).isTrue();
+
+        connect(home, false).send(ofQos2("second")).await(MqttMessageType.PUBREC);
+        publish(home, "end");
+        assertThat(reader.receive()).isEqualTo("second");
+    }
+
+    private MqttMessage ofQos2(String text) {
+        return MqttMessageBuilders.publish()
+                .topicName(topic)
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .messageId(1)
+                .payload(Unpooled.copiedBuffer(text, UTF_8))
+                .build();
+    }
+
+    @Test
+    void aDeviceThatIsBackBeforeTheNewsOfItsMoveGetsItsBacklog() throws Exception {
+        home = fleet.startBroker("slow" + id);
+        BareClient first = connect(home, false);
+        Store store = storeOfTheDevice();
+        assertThat(first.subscribe(topic)).isTrue();
+        leave(first);
+        publish(home, "backlog");
+        awaitAProbe(store.shelf.moves());
+        // The thread that retires sessions has yet to get to this one, as among thousands.
+        store.follower.interrupt();
+        store.follower.join();
+        leave(connect(away, false));
+        store.shelf.moves().forget(id);
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        publish(home, "end");
+        assertThat(device.receive()).isEqualTo("backlog");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHeldWillIsDroppedIfItsDeviceCameAndWentWhileItsBrokerWasDown(boolean startsClean) throws Exception {
+        MqttProperties inAnHour = new MqttProperties();
+        inAnHour.add(new MqttProperties.IntegerProperty(MqttPropertyType.WILL_DELAY_INTERVAL.value(), 3600));
+        leave(BareClient.admitted(
+                home.port(),
+                lasting()
+                        .willFlag(true)
+                        .willRetain(true)
+                        .willQoS(MqttQoS.AT_LEAST_ONCE)
+                        .willTopic(topic)
+                        .willMessage("gone".getBytes(UTF_8))
+                        .willProperties(inAnHour)
+                        .build()));
+        fleet.cluster.pause("n1");
+        try {
+            // The end of a session makes its will due.
+            StoredSession.of(home.server(), id).orElseThrow().discard();
+            assertThat(holdsAWill()).isTrue();
+        } finally {
+            fleet.stopAndEndOutage(home);
+        }
+        leave(
+                startsClean
+                        ? fleet.device(away, id, "office")
+                        : BareClient.admitted(away.port(), lasting().build()));
+        home.server().start();
+        await(() -> !holdsAWill());
+
+        assertThat(firstMessageAtHome()).isEqualTo("end");
+    }
+
+    private boolean holdsAWill() {
+        return home.server()
+                .getStorageManager()
+                .getPersistedKeyValuePairs("twinlog.wills")
+                .containsKey(id);
+    }
+
+    private String firstMessageAtHome() throws IOException {
+        BareClient reader = fleet.device(home, "r" + id, "office");
+        subscribe(reader, topic);
+        publish(home, "end");
+        return reader.receive();
+    }
+}
