@@ -71,7 +71,7 @@ record QueueCopies(ActiveMQServer server, QueueTraffic traffic) {
         } else if (!lasts(queue)
                 || differ(queue, definition, QueueConfiguration::isLastValue)
                 || differ(queue, definition, QueueConfiguration::getLastValueKey)) {
-            traffic.whileUnused(queue, () -> traffic.withoutSendsTo(queue.getAddress(), () -> replace(definition)));
+            traffic.replaceWhileUnused(queue, () -> replace(definition));
         } else if (!fits(queue, definition) || dropsMore(definition, queue.getQueueConfiguration())) {
             traffic.whileUnused(queue, () -> adopt(queue, definition));
         } else {

@@ -1,9 +1,7 @@
 package io.twinlog.artemis;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
@@ -45,12 +42,7 @@ final class QueueTraffic {
     private final ActiveMQServer server;
     private final LoadingCache<Queue, Optional<Entrance>> entrances;
 
-    /** Counts the times that an address has been without one of its queues, between that queue's end and its successor. */
-    private final AtomicLong gaps = new AtomicLong();
-
-    private final Cache<SimpleString, Long> lastGap =
-            Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
-    private final ThreadLocal<Long> gapsBeforeSend = new ThreadLocal<>();
+    final Replacements replacements = new Replacements();
 
     QueueTraffic(ActiveMQServer server, Predicate<SimpleString> isShared) {
         this.server = server;
@@ -72,15 +64,9 @@ final class QueueTraffic {
         }
     }
 
-    void beforeSend() {
-        gapsBeforeSend.set(gaps.get());
-    }
-
     /** Artemis has chosen the message's queues, and has stored nothing yet. */
     void beforeRoute(Message message, RoutingContext route) throws ActiveMQException {
-        Long seen = gapsBeforeSend.get();
-        gapsBeforeSend.remove();
-        long ended = seen == null ? gaps.get() : seen;
+        long gapsBefore = replacements.gapsBeforeSend();
         try {
             for (Queue queue : sharedQueuesOf(route)) {
                 enter(queue, message, route);
@@ -88,10 +74,7 @@ final class QueueTraffic {
             if (route.getQueueCount() == 0 && route.getRoutingType() == RoutingType.ANYCAST) {
                 requireNoNamesake(route.getAddress(message));
             }
-            Long gap = lastGap.getIfPresent(CompositeAddress.extractAddressName(route.getAddress(message)));
-            if (gap != null && gap > ended) {
-                throw new ActiveMQIllegalStateException("a queue of this address was being replaced. Send it again");
-            }
+            replacements.requireWholeChoice(route.getAddress(message), sharedQueuesOf(route), gapsBefore);
         } catch (ActiveMQException refusal) {
             afterRoute(message, route);
             Optional.ofNullable(route.getTransaction()).ifPresent(open -> fail(open, refusal));
@@ -179,9 +162,7 @@ final class QueueTraffic {
      * @throws IllegalStateException if it may have either
      */
     void whileUnused(Queue queue, BrokerTask change) throws Exception {
-        Entrance entrance = entrances
-                .get(queue)
-                .orElseThrow(() -> new IllegalStateException("a queue on an address that is not shared has its name"));
+        Entrance entrance = entranceOf(queue);
         requireUnused(queue, entrance);
         entrance.door.lock();
         try {
@@ -213,14 +194,18 @@ final class QueueTraffic {
         }
     }
 
-    /** Sends to the address that overlap the task are refused, since they may find neither the old queue nor the new. */
-    void withoutSendsTo(SimpleString address, BrokerTask replacement) throws Exception {
-        lastGap.put(address, gaps.get() + 1);
-        try {
-            replacement.run();
-        } finally {
-            gaps.incrementAndGet();
-        }
+    /** As {@link #whileUnused}, for a queue whose successor is on the same address. */
+    void replaceWhileUnused(Queue queue, BrokerTask replacement) throws Exception {
+        // One that stays in use must not hold sends back at each try.
+        requireUnused(queue, entranceOf(queue));
+        replacements.withoutSendsTo(
+                queue.getAddress(), () -> whileUnused(queue, () -> replacements.replace(queue, replacement)));
+    }
+
+    private Entrance entranceOf(Queue queue) {
+        return entrances
+                .get(queue)
+                .orElseThrow(() -> new IllegalStateException("a queue on an address that is not shared has its name"));
     }
 
     /** It looks at each place before the one that a message moves on to. */

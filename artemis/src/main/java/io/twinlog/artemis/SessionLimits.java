@@ -1,13 +1,14 @@
 package io.twinlog.artemis;
 
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.security.auth.Subject;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
@@ -32,6 +33,9 @@ final class SessionLimits {
 
     private final ActiveMQServer server;
     private final Map<MQTTConnection, Place> kept = new ConcurrentHashMap<>();
+    /** For each user with a limit. Only a refusal goes through its holders, so that a CONNECT takes constant time. */
+    private final Map<String, Places> counted = new ConcurrentHashMap<>();
+
     private final Map<String, Object> turns = new ConcurrentHashMap<>();
     private final Set<MQTTConnection> guests = ConcurrentHashMap.newKeySet();
     /** By how much each user's limit in Artemis is above the true one. */
@@ -72,20 +76,26 @@ final class SessionLimits {
     }
 
     private synchronized Room keepPlace(MQTTConnection connection, String user, String clientId, int most) {
-        Map<Object, Object> holders = holders(user);
-        holders.remove(connection);
-        Set<Object> places = new HashSet<>(holders.values());
-        places.add(clientId);
-        if (places.size() > most) {
-            return new Room(false, 0);
+        Places places = placesOf(user);
+        if (places.takenWith(clientId) > most) {
+            places.takeFromAll(SessionLimits::isGone);
+            if (places.takenWith(clientId) > most) {
+                return new Room(false, 0);
+            }
         }
         kept.put(connection, new Place(user, clientId));
-        return new Room(true, Math.max(0, holders.size() + 1 - most));
+        places.give(clientId, connection);
+        return new Room(true, Math.max(0, places.holders() - most));
     }
 
     /** The connection was refused, or its session has closed. */
     void givePlaceUp(MQTTConnection connection) {
         Place place = kept.remove(connection);
+        if (place != null) {
+            synchronized (this) {
+                placesOf(place.user).takeFrom(connection);
+            }
+        }
         if (guests.remove(connection) && place != null) {
             lowerSoon(place.user, 1);
         }
@@ -120,29 +130,78 @@ final class SessionLimits {
     boolean keepsTheRest(String user) {
         int most = mostSessions(user);
         boolean artemisKnowsAll = kept.isEmpty() && raised.getOrDefault(user, 0) == 0;
-        return most >= 0 && !artemisKnowsAll && new HashSet<>(holders(user).values()).size() >= most;
+        return most >= 0 && !artemisKnowsAll && isFull(user, most);
     }
 
-    /** The client ID of each MQTT connection with a place or a session, and each session of another protocol. */
-    private Map<Object, Object> holders(String user) {
-        Map<Object, Object> holders = new HashMap<>();
-        kept.forEach((connection, place) -> {
-            // Its client may have seen it close already, and any session that it still has is counted below.
-            if (place.user.equals(user) && !ArtemisSide.isDestroyed(connection)) {
-                holders.put(connection, place.clientId);
-            }
-        });
-        for (ServerSession session : server.getSessions()) {
-            boolean isUsers = user.equals(session.getUsername()) || user.equals(session.getValidatedUser());
-            if (isUsers && !holders.containsKey(session.getRemotingConnection())) {
-                holders.put(
-                        session,
-                        session.getRemotingConnection() instanceof MQTTConnection mqtt
-                                ? String.valueOf(mqtt.getClientID())
-                                : session);
+    private synchronized boolean isFull(String user, int most) {
+        Places places = placesOf(user);
+        if (places.taken() >= most) {
+            places.takeFromAll(SessionLimits::isGone);
+        }
+        return places.taken() >= most;
+    }
+
+    /** A connection's session holds its place from now on. */
+    void onOpened(ServerSession session) {
+        forEachUserOf(session, places -> add(session, places));
+    }
+
+    private void add(ServerSession session, Places places) {
+        if (session.getRemotingConnection() instanceof MQTTConnection mqtt) {
+            Place place = kept.get(mqtt);
+            places.takeFrom(mqtt);
+            places.give(place != null ? place.clientId : String.valueOf(mqtt.getClientID()), session);
+        } else {
+            places.give(session, session);
+        }
+    }
+
+    /** After a trial, the connection holds its place again. */
+    void onClosed(ServerSession session) {
+        forEachUserOf(session, places -> places.takeFrom(session));
+        if (session.getRemotingConnection() instanceof MQTTConnection mqtt && kept.containsKey(mqtt)) {
+            synchronized (this) {
+                Optional.ofNullable(kept.get(mqtt))
+                        .ifPresent(place -> placesOf(place.user).give(place.clientId, mqtt));
             }
         }
-        return holders;
+    }
+
+    private void forEachUserOf(ServerSession session, Consumer<Places> change) {
+        usersOf(session).map(counted::get).filter(Objects::nonNull).forEach(places -> {
+            synchronized (this) {
+                change.accept(places);
+            }
+        });
+    }
+
+    /** Artemis counts a session under both names. */
+    private static Stream<String> usersOf(ServerSession session) {
+        return Stream.of(session.getUsername(), session.getValidatedUser())
+                .filter(Objects::nonNull)
+                .distinct();
+    }
+
+    /** The caller holds this object's lock. */
+    private Places placesOf(String user) {
+        Places places = counted.get(user);
+        if (places == null) {
+            places = new Places();
+            counted.put(user, places);
+            for (ServerSession session : server.getSessions()) {
+                if (usersOf(session).anyMatch(user::equals)) {
+                    add(session, places);
+                }
+            }
+        }
+        return places;
+    }
+
+    /** A client may have seen its connection close before the plugin has heard. */
+    private static boolean isGone(Object holder) {
+        return holder instanceof MQTTConnection mqtt
+                ? ArtemisSide.isDestroyed(mqtt)
+                : ((ServerSession) holder).isClosed();
     }
 
     /** Negative if there is no limit. */

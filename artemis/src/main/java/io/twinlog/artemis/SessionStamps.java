@@ -1,9 +1,12 @@
 package io.twinlog.artemis;
 
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.activemq.artemis.core.persistence.impl.journal.AbstractJournalStorageManager;
+import org.apache.activemq.artemis.core.persistence.impl.journal.BatchingIDGenerator;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
@@ -19,8 +22,8 @@ final class SessionStamps {
     /** An ID above those of the queues that were made under the plugin, and below those of the broker's next run. */
     private static final String RUN_ENDS_AT = "endsAt";
 
-    /** After a crash, Artemis skips the rest of a batch of 2^31 IDs. */
-    private static final long HEADROOM = 1 << 24;
+    /** After a crash, Artemis skips the rest of its batch of IDs. */
+    private static final VarHandle BATCH_END = PrivateFields.find(BatchingIDGenerator.class, "nextID", long.class);
 
     private final ActiveMQServer server;
     private final SubscriptionQueues subscriptions;
@@ -81,10 +84,11 @@ final class SessionStamps {
 
     /** Call it every few seconds, in case of a crash. */
     synchronized void noteRun() {
-        String endsAt = runs.get(RUN_ENDS_AT);
-        long now = isRunning ? server.getStorageManager().generateID() : 0;
-        if (isRunning && (endsAt == null || Long.parseLong(endsAt) - now < HEADROOM / 2)) {
-            runs.put(RUN_ENDS_AT, Long.toString(now + HEADROOM));
+        if (isRunning && server.getStorageManager() instanceof AbstractJournalStorageManager journal) {
+            // The run's first ID begins its batch.
+            var unused = journal.generateID();
+            runs.put(RUN_ENDS_AT, Long.toString((long)
+                    BATCH_END.getVolatile((BatchingIDGenerator) journal.getIDGenerator())));
         }
     }
 

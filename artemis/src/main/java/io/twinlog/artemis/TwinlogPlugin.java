@@ -213,6 +213,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void afterCreateSession(ServerSession session) {
+        Objects.requireNonNull(limits).onOpened(session);
         Store open = store;
         if (open != null && session.getRemotingConnection() != null) {
             open.sessions.onOpened(
@@ -225,6 +226,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
     @Override
     public void afterCloseSession(ServerSession session, boolean failed) {
+        Objects.requireNonNull(limits).onClosed(session);
         Optional.ofNullable(store).ifPresent(open -> open.sessions.onClosed(session));
     }
 
@@ -255,7 +257,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     public void beforeSend(
             ServerSession session, Transaction transaction, Message message, boolean direct, boolean noAutoCreateQueue)
             throws ActiveMQException {
-        withQueues(queues -> queues.traffic.beforeSend());
+        withQueues(queues -> queues.traffic.replacements.beforeSend(message.getAddressSimpleString()));
     }
 
     @Override
@@ -267,6 +269,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             boolean noAutoCreateQueue,
             RoutingStatus result)
             throws ActiveMQException {
+        withQueues(queues -> queues.traffic.replacements.afterSend());
         Store open = store;
         if (open != null) {
             open.retired.gates.afterSend(message);
@@ -284,7 +287,9 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             Message message,
             boolean direct,
             boolean noAutoCreateQueue,
-            Exception failure) {
+            Exception failure)
+            throws ActiveMQException {
+        withQueues(queues -> queues.traffic.replacements.afterSend());
         Optional.ofNullable(store).ifPresent(open -> open.wills.onRefused(session, message));
     }
 

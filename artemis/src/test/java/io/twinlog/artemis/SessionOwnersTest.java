@@ -14,7 +14,10 @@ import io.twinlog.broker.Heirs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.activemq.artemis.core.persistence.config.PersistedKeyValuePair;
+import org.apache.activemq.artemis.core.persistence.impl.journal.AbstractJournalStorageManager;
+import org.apache.activemq.artemis.core.persistence.impl.journal.BatchingIDGenerator;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,6 +73,7 @@ class SessionOwnersTest {
         leaveABacklog(pump, "ada");
         leaveABacklog(valve, "ada");
         if (afterACrash) {
+            goToTheEndOfABatchOfIds();
             fleet.crash(east);
         }
         withoutThePlugin(() -> {
@@ -81,6 +85,22 @@ class SessionOwnersTest {
 
         assertRefused(east, as(pump, "ada").build());
         assertThat(onceAdmitted(as(valve, "ada").build()).receive()).isEqualTo("for ada");
+    }
+
+    private static void goToTheEndOfABatchOfIds() {
+        var ids = (BatchingIDGenerator)
+                ((AbstractJournalStorageManager) east.server().getStorageManager()).getIDGenerator();
+        long end = (long) PrivateFields.find(BatchingIDGenerator.class, "nextID", long.class)
+                .getVolatile(ids);
+        ((AtomicLong) PrivateFields.find(BatchingIDGenerator.class, "counter", AtomicLong.class)
+                        .get(ids))
+                .set(end - 1_000_000);
+        await(() -> Long.parseLong(east.server()
+                        .getStorageManager()
+                        .getPersistedKeyValuePairs("twinlog.runs")
+                        .get("endsAt")
+                        .getValue())
+                > end - 1_000_000);
     }
 
     @Test

@@ -41,6 +41,7 @@ import org.apache.activemq.artemis.core.client.impl.ClientSessionInternal;
 import org.apache.activemq.artemis.core.remoting.impl.netty.NettyConnection;
 import org.apache.activemq.artemis.core.security.Role;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerMessagePlugin;
 import org.apache.activemq.artemis.core.transaction.Transaction;
@@ -534,12 +535,12 @@ class SharedQueuesTest {
     @Test
     void aSendThatWasRefusedIsNoDuplicate() throws Exception {
         ClientSession sender = fleet.session(west, "office");
-        ActiveMQServerMessagePlugin replacer = replacerOf("jobs.once");
+        ActiveMQServerMessagePlugin replacer = replacerAfterTheChoiceOf("jobs.once");
         ClientProducer producer = sender.createProducer("jobs.once");
         Message message = sender.createMessage(true).putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, "first");
-        west.server().registerBrokerPlugin(replacer);
+        west.server().getBrokerMessagePlugins().add(0, replacer);
         try {
-            assertThatThrownBy(() -> producer.send(message)).hasMessageContaining("Send it again");
+            assertThatThrownBy(() -> producer.send(message)).hasMessageContaining("has just been deleted or replaced");
         } finally {
             west.server().unRegisterBrokerPlugin(replacer);
         }
@@ -551,7 +552,6 @@ class SharedQueuesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-send-meets-its-queues-replacement", failsWith = "the send")
     void aSendThatMeetsAReplacementGoesToTheNewQueue() throws Exception {
         ClientSession sender = fleet.session(west, "office");
         ActiveMQServerMessagePlugin replacer = replacerOf("jobs.met");
@@ -572,15 +572,46 @@ class SharedQueuesTest {
             public void beforeSend(
                     ServerSession session, Transaction open, Message message, boolean direct, boolean noAutoCreate) {
                 if (message.getAddress().equals(name)) {
-                    String definition = old.getQueueConfiguration()
-                            .setId(null)
-                            .setDurable(true)
-                            .toJSON();
-                    fleet.db.put("fleet_queues", with("name", name).and("definition", definition));
-                    awaitOnWest(name, Queue::isDurable);
+                    replace(old);
                 }
             }
         };
+    }
+
+    /** The same, for a send that stalls between Artemis's choice of queues and the plugin's look at it. */
+    private static ActiveMQServerMessagePlugin replacerAfterTheChoiceOf(String name) throws Exception {
+        Queue old = west.server().createQueue(anycast(name).setDurable(false));
+        return new ActiveMQServerMessagePlugin() {
+            @Override
+            public void beforeMessageRoute(
+                    Message message, RoutingContext route, boolean direct, boolean rejectDuplicates) {
+                if (message.getAddress().equals(name)) {
+                    replace(old);
+                }
+            }
+        };
+    }
+
+    private static void replace(Queue old) {
+        String name = old.getName().toString();
+        String definition =
+                old.getQueueConfiguration().setId(null).setDurable(true).toJSON();
+        fleet.db.put("fleet_queues", with("name", name).and("definition", definition));
+        awaitOnWest(name, Queue::isDurable);
+    }
+
+    @Test
+    @KnownBug(journal = "a-send-meets-its-queues-replacement", failsWith = "the send")
+    void soDoesOneThatStallsAfterItsQueuesWereChosen() throws Exception {
+        ClientSession sender = fleet.session(west, "office");
+        ActiveMQServerMessagePlugin replacer = replacerAfterTheChoiceOf("jobs.stalled");
+        west.server().getBrokerMessagePlugins().add(0, replacer);
+        try {
+            assertThatCode(() -> send(sender, "jobs.stalled")).as("the send").doesNotThrowAnyException();
+        } finally {
+            west.server().unRegisterBrokerPlugin(replacer);
+        }
+        take("jobs.stalled");
     }
 
     @Test
