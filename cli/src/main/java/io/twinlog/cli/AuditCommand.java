@@ -4,6 +4,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.node.watches.AuditReads;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.activity.Audit;
 import io.twinlog.server.admin.Operator;
@@ -56,6 +57,9 @@ final class AuditCommand extends ClientCommand {
 
     private final TextTable text = new TextTable("TIME", "VERSION", "CREDENTIAL", "ADDRESS", "ACTION", "WHAT");
     private boolean hasReachedCommits;
+    private long siteId;
+    /** The versions of a fenced site or a standby mean nothing at the other. */
+    private Version lastOfPrimary = Version.ZERO;
 
     @Override
     int run(Twinlog db) throws IOException, InterruptedException {
@@ -75,8 +79,15 @@ final class AuditCommand extends ClientCommand {
             BackedUpAudit.read(backup, query, db.tables().schema(), this::show);
             return ExitCodes.OK;
         }
+        lastOfPrimary = query.after();
         for (boolean first = true; ; first = false) {
             AuditReads.Page page = readPage(new Audit(db), query, follows && !first);
+            if (hasChangedSite(db) && !query.after().equals(lastOfPrimary)) {
+                query = query.after(lastOfPrimary);
+                continue;
+            }
+            page.entries().forEach(entry -> note(entry.origin()));
+            note(page.next());
             show(page.entries());
             if (!actionsOnly && wasOvertaken(query, page)) {
                 System.err.println("The change log was cut meanwhile: up to version " + page.commitsAfter()
@@ -88,6 +99,18 @@ final class AuditCommand extends ClientCommand {
             }
             hasReachedCommits = query.after().compareTo(Version.parse(page.commitsAfter())) >= 0;
             Thread.sleep(page.more() ? 0 : POLL_MILLIS);
+        }
+    }
+
+    private boolean hasChangedSite(Twinlog db) {
+        long before = siteId;
+        siteId = db.siteId();
+        return before != 0 && before != siteId;
+    }
+
+    private void note(@Nullable String version) {
+        if (version != null && !Generations.isStandby(Version.parse(version).epoch())) {
+            lastOfPrimary = Version.parse(version);
         }
     }
 

@@ -2,7 +2,6 @@ package io.twinlog.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an old site's extra commits as JSON, in their order. */
@@ -30,11 +30,9 @@ final class CommitLines {
     private final Map<Integer, Table> tables = new HashMap<>();
     private final Set<Integer> indexIds = new HashSet<>();
 
-    /** @param successors names the tables that the old site has dropped since */
-    CommitLines(ExtraCommits extra, Schema successors) {
+    CommitLines(ExtraCommits extra, List<Table> firstTables) {
         this.extra = extra;
-        successors.tables().forEach(this::learn);
-        extra.schema().tables().forEach(this::learn);
+        firstTables.forEach(this::learn);
     }
 
     private void learn(Table table) {
@@ -70,11 +68,12 @@ final class CommitLines {
         });
     }
 
-    /** A table that neither site has any more is written as it is stored. */
+    /** A row whose table or columns neither site remembers is written as it is stored. */
     private void write(Write write, JsonGenerator out) throws IOException {
         Table table = tables.get(write.tableId);
+        boolean isNamed = table != null && (write.value == null || !hasDroppedValues(table, valuesOf(write)));
         out.writeStartObject();
-        if (table == null) {
+        if (table == null || !isNamed) {
             out.writeNumberField("tableId", write.tableId);
             out.writeArrayFieldStart(write.value == null ? "delete" : "put");
             for (Value value : valuesOf(write)) {
@@ -91,6 +90,11 @@ final class CommitLines {
             ValueJson.writeRow(table, valuesOf(write), out);
         }
         out.writeEndObject();
+    }
+
+    private static boolean hasDroppedValues(Table table, List<Value> slots) {
+        return IntStream.range(table.keyColumns(), Math.min(slots.size(), table.slotCount()))
+                .anyMatch(slot -> table.isDropped(slot) && !(slots.get(slot) instanceof Value.Null));
     }
 
     private static List<Value> valuesOf(Write write) {

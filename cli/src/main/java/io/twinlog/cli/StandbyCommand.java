@@ -115,17 +115,12 @@ final class StandbyCommand {
                         "after a switch, a backup from before now would restore to a lower epoch than clients have seen."
                                 + " Have the primary's backups marked with --old-backups PATH, or give --no-old-backups");
             }
-            markOldBackups();
+            Sites.checkStart(own, other, discards).join();
+            PairingMark.putOnAll(oldBackups);
             SiteStatus site = SiteStatus.of(Sites.start(own, other, discards).join());
             // One that has ended meanwhile did not know of the standby.
-            markOldBackups();
+            PairingMark.putOnAll(oldBackups);
             return report(Records.json(site), "this site is the standby. Keep this running: twinlog standby link");
-        }
-
-        private void markOldBackups() throws IOException {
-            for (Path place : oldBackups) {
-                PairingMark.putOnAll(place);
-            }
         }
     }
 
@@ -216,7 +211,7 @@ final class StandbyCommand {
         @Override
         int run(Site own, Site other) throws IOException {
             ExtraCommits extra = ExtraCommits.of(own, other).join();
-            CommitLines lines = new CommitLines(extra, other.schema().join());
+            CommitLines lines = new CommitLines(extra, extra.firstTables(other).join());
             while (!extra.isOver()) {
                 for (RedoRecord record : extra.next().join()) {
                     out.println(lines.of(record));

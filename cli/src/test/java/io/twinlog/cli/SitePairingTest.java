@@ -2,11 +2,14 @@ package io.twinlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cli.operate.Fixtures;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.TableChange;
 import io.twinlog.server.admin.SiteNodes;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -212,5 +216,128 @@ class SitePairingTest {
         west.cluster.kill();
         run(0, "standby forget" + east.options());
         run(0, "credentials revoke app" + east.options());
+    }
+
+    private static void awaitLink(Place standby) {
+        try (Twinlog other = standby.connect()) {
+            long next = new Site(other).look().join().record().serial() + 1;
+            SiteView view;
+            do {
+                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+                view = new Site(other).look().join();
+            } while (!view.is(Phase.FOLLOWING) || view.record().serial() < next || view.lagMillis() > 2000);
+        }
+    }
+
+    /** A crowded machine can leave a standby too far behind for a moment. */
+    private static void switchTo(Place standby, Place primary) {
+        assertThat(IntStream.range(0, 20).anyMatch(_ -> {
+                    awaitLink(standby);
+                    return exitCodeOf("standby switch --timeout-ms 60000" + standby.options() + primary.asOther()) == 0;
+                }))
+                .isTrue();
+    }
+
+    private static List<JsonNode> audit(Place site, String flags) {
+        return run(0, "audit --json" + flags + site.options())
+                .lines()
+                .map(Http::json)
+                .toList();
+    }
+
+    @Test
+    void theTrailNamesEachCommitsCredentialAfterASwitchAndRepeatsNothing() throws Exception {
+        Place east = secured("east");
+        Place west = secured("west");
+        Path token = folder.resolve("app.token");
+        run(0, "credentials add app write:users --to " + token + east.options());
+        run(0, "standby start --no-old-backups" + west.options() + east.asOther());
+        whileLinked(east, west, () -> run(0, "table create users --storage disk --key id:string" + east.options()));
+        run(0, "put users id=ada --token-file " + token + " --connect " + east.address());
+        run(0, "put users id=bob" + east.options());
+        whileLinked(east, west, () -> switchTo(west, east));
+        List<JsonNode> atEast = audit(east, " --table users");
+
+        assertThat(audit(west, " --table users"))
+                .map(entry ->
+                        List.of(entry.get("origin"), entry.get("credential"), entry.get("time"), entry.get("tables")))
+                .hasSize(3)
+                .isEqualTo(atEast.stream()
+                        .map(entry -> List.of(
+                                entry.get("version"), entry.get("credential"), entry.get("time"), entry.get("tables")))
+                        .toList());
+        assertThat(audit(
+                        west,
+                        " --table users --after " + atEast.get(1).get("version").asText()))
+                .map(entry -> entry.get("origin"))
+                .containsExactly(atEast.get(2).get("version"));
+    }
+
+    @Test
+    void extraCommitsAreExportedAsTheyWereMadeAndThenLeaveTheTrail() throws Exception {
+        Place east = open("east");
+        Place west = open("west");
+        run(0, "table create users --storage disk --key id:string --column phone:string" + east.options());
+        run(0, "standby start --no-old-backups" + west.options() + east.asOther());
+        whileLinked(east, west, () -> {});
+        run(0, "put users id=ada phone=555" + east.options());
+        run(0, "table create extra --storage disk --key id:string" + east.options());
+        try (Twinlog db = east.connect()) {
+            db.tables().change("users", TableChange.NONE.drop("phone"));
+        }
+        run(0, "standby fence" + east.options());
+        run(0, "standby promote --force" + west.options());
+
+        assertThat(run(0, "standby export" + east.options() + west.asOther())).contains("\"phone\":\"555\"");
+
+        run(0, "standby start --discard" + east.options() + west.asOther());
+        assertThat(run(0, "audit --actions" + east.options()))
+                .contains("users", "discarded: create table", "fence site")
+                .doesNotContain("extra", "phone");
+    }
+
+    @Test
+    void aRefusedStartMarksNoBackup() {
+        Place east = open("east");
+        Place west = open("west");
+        Path backup = folder.resolve("east.backup");
+        backUp(east, backup);
+        run(0, "table create own --storage disk --key id:string" + west.options());
+
+        run(2, "standby start --old-backups " + backup + west.options() + east.asOther());
+
+        run(0, "restore --from " + backup + " --data " + folder.resolve("restored"));
+    }
+
+    @Test
+    @KnownBug(journal = "an-unmarked-copy-restores-below-a-switch", failsWith = "the restored epoch")
+    void aCopyFromBeforeTheMarkRestoresAboveASwitch() throws Exception {
+        Place east = open("east");
+        Place west = open("west");
+        Path backup = folder.resolve("east.backup");
+        backUp(east, backup);
+        Path copy = Files.copy(backup, folder.resolve("copy"));
+        run(0, "standby start --old-backups " + backup + west.options() + east.asOther());
+        whileLinked(east, west, () -> switchTo(west, east));
+
+        assertThat(epochOfRestored(copy, "")).as("the restored epoch").isGreaterThan(Generations.start(2));
+    }
+
+    @Test
+    void aRestartedStandbyListsItsTablesOverHttp() throws Exception {
+        Place east = open("east");
+        Place west = open("west");
+        run(0, "table create users --storage disk --key id:string" + east.options());
+        run(0, "standby start --no-old-backups" + west.options() + east.asOther());
+        whileLinked(east, west, () -> {});
+        west.cluster.kill();
+        west.cluster.start();
+        west.cluster.awaitReady();
+
+        assertThat(new Http(west.cluster.httpAddresses().getFirst())
+                        .get("/v1/tables")
+                        .ok()
+                        .toString())
+                .contains("users");
     }
 }

@@ -1,11 +1,13 @@
 package io.twinlog.standby;
 
+import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditTrail;
+import io.twinlog.transactions.state.CommitSummary;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteProgress;
@@ -21,23 +23,56 @@ final class Batch {
     private static final int PART_BYTES = 8;
 
     private final List<SiteRequest.Follow> steps = new ArrayList<>();
+    private final boolean keepsSummaries;
     private SiteRecord record;
     private SiteProgress progress;
     private List<TableRows> rows = new ArrayList<>();
     private List<AuditNote> notes = new ArrayList<>();
+    private final ByteSink summaries = new ByteSink();
     private long bytes;
 
-    Batch(SiteRecord before) {
+    Batch(SiteRecord before, boolean keepsSummaries) {
+        this.keepsSummaries = keepsSummaries;
         record = before;
         progress = before.progress();
     }
 
     void add(RedoRecord commit) {
-        addRows(TableRows.allOf(commit));
+        List<TableRows> parts = TableRows.allOf(commit);
+        addRows(parts);
+        CommitSummary summary = CommitSummary.of(commit);
+        if (keepsSummaries && !summary.parts().isEmpty()) {
+            summary.write(summaries);
+        }
         long revision = progress.revision();
         progress = progress.with(commit.commit());
+        addNotes(commit, parts);
         if (progress.revision() > revision && commit.commit().schemaChange() instanceof SchemaChange.Edit edit) {
             endStep(record.phase(), edit);
+        }
+    }
+
+    /** Only a commit that sets thousands of credentials has so many that they take steps of their own. */
+    private void addNotes(RedoRecord commit, List<TableRows> parts) {
+        List<AuditNote> all = new ArrayList<>();
+        parts.stream()
+                .filter(part -> part.tableId() == TableRef.AUDIT_TRAIL.id())
+                .forEach(part ->
+                        part.forEach((_, row) -> all.addAll(row == null ? List.of() : AuditTrail.notesIn(row))));
+        AuditNote origin = AuditTrail.origin(
+                commit.commit().version(), commit.commit().position().timeMillis());
+        ByteSink inStep = new ByteSink(0);
+        for (AuditNote note : all) {
+            if (inStep.size() > STEP_BYTES && commit.commit().schemaChange() == null) {
+                endStep(record.phase(), null);
+                inStep.clear();
+                bytes = STEP_BYTES;
+            }
+            if (inStep.size() == 0 && keepsSummaries) {
+                notes.add(origin);
+            }
+            notes.add(note);
+            note.write(inStep);
         }
     }
 
@@ -51,20 +86,19 @@ final class Batch {
         long more = parts.stream()
                 .mapToLong(part -> PART_BYTES + part.rows().length)
                 .sum();
-        if (bytes > 0 && bytes + more > STEP_BYTES) {
+        if (bytes > 0 && bytes + summaries.size() + more > STEP_BYTES) {
             endStep(record.phase(), null);
         }
         bytes += more;
-        for (TableRows part : parts) {
-            if (part.tableId() >= Schema.FIRST_TABLE_ID) {
-                rows.add(part);
-            } else if (part.tableId() == TableRef.AUDIT_TRAIL.id()) {
-                part.forEach((_, row) -> notes.addAll(row == null ? List.of() : AuditTrail.notesIn(row)));
-            }
-        }
+        parts.stream().filter(part -> part.tableId() >= Schema.FIRST_TABLE_ID).forEach(rows::add);
     }
 
     private void endStep(SiteRecord.Phase phase, SchemaChange.@Nullable Edit edit) {
+        if (summaries.size() > 0) {
+            ByteSink row = new ByteSink().writeBytes(SiteRecord.key()).writeOptionalBytes(summaries.toByteArray());
+            rows.add(new TableRows(TableRef.COPIED.id(), row.toByteArray()));
+            summaries.clear();
+        }
         record = record.turning(phase, record.epoch(), progress);
         steps.add(new SiteRequest.Follow(record, rows, edit, notes));
         rows = new ArrayList<>();

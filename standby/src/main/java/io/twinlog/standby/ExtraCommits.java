@@ -3,6 +3,7 @@ package io.twinlog.standby;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.execute.CredentialHolders;
 import io.twinlog.transactions.site.SiteView;
@@ -14,25 +15,30 @@ import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the commits of an old site that the new one lacks, a page at a time. It leaves out those that changed no shared table. */
 public final class ExtraCommits {
     private final Site old;
+    private final Shared shared;
     private final Version until;
     private final Schema schema;
     private final int holdersId;
     private SiteProgress progress;
     private boolean isOver;
 
-    private ExtraCommits(Site old, Version until, Schema schema, SiteProgress shared) {
+    private ExtraCommits(Site old, Version until, Schema schema, Shared shared) {
         this.old = old;
         this.until = until;
         this.schema = schema;
         this.holdersId = schema.find(CredentialHolders.TABLE.name())
                 .map(table -> table.id())
                 .orElse(-1);
-        this.progress = shared;
+        this.shared = shared;
+        this.progress = SiteProgress.at(shared.inOld);
     }
 
     public static CompletableFuture<ExtraCommits> of(Site old, Site successor) {
@@ -40,7 +46,7 @@ public final class ExtraCommits {
     }
 
     static CompletableFuture<ExtraCommits> of(Site old, SiteView own, SiteView successor) {
-        SiteProgress shared = SiteProgress.at(lastShared(own, successor).inOld);
+        Shared shared = lastShared(own, successor);
         return old.schema().thenApply(schema -> new ExtraCommits(old, own.version(), schema, shared));
     }
 
@@ -63,6 +69,18 @@ public final class ExtraCommits {
                 : new Shared(own.own(), own.theirs());
     }
 
+    /** The version after which a site loses its own commits if it copies the primary again. Null if that is unknown, or it has none. */
+    static @Nullable Version lostAfter(SiteView site, SiteView primary) {
+        if (site.record().sharedId() != primary.record().sharedId()) {
+            return Version.ZERO;
+        }
+        try {
+            return lastShared(site, primary).inOld.version();
+        } catch (Failure _) {
+            return null;
+        }
+    }
+
     private static Branch branchOf(SiteView site, SiteView from) {
         Branch branch = site.record().branch();
         return branch.otherId() == from.record().siteId() ? branch : Branch.NONE;
@@ -72,9 +90,31 @@ public final class ExtraCommits {
         return ErrorCode.CONDITION_FAILED.failure(why);
     }
 
-    /** The old site's present one. */
-    public Schema schema() {
-        return schema;
+    /**
+     * The tables as they were before the first extra commit, as far as either site remembers. Of two with one ID the later is the
+     * better. Those that an extra commit has made may be among them.
+     */
+    public CompletableFuture<List<Table>> firstTables(Site successor) {
+        return successor
+                .schema()
+                .thenCompose(theirs -> pastTables(successor, theirs, shared.inSuccessor)
+                        .thenCombine(
+                                pastTables(old, schema, shared.inOld),
+                                (theirsThen, ownThen) -> Stream.of(
+                                                theirs.tables(), schema.tables(), theirsThen, ownThen)
+                                        .flatMap(List::stream)
+                                        .toList()));
+    }
+
+    private static CompletableFuture<List<Table>> pastTables(Site site, Schema present, ChangePosition at) {
+        List<CompletableFuture<Optional<Table>>> asked = present.tables().stream()
+                .map(table -> present.identities().isUnchangedSince(table.id(), at.version())
+                        ? CompletableFuture.completedFuture(Optional.of(table))
+                        : site.db().tables().asOfAsync(table.name(), at.version()))
+                .toList();
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        asked.stream().flatMap(table -> table.join().stream()).toList());
     }
 
     public boolean isOver() {

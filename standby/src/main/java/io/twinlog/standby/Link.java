@@ -7,6 +7,7 @@ import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
 import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.site.SiteRequest.Proviso;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.DiskKeys;
@@ -88,8 +89,8 @@ public final class Link {
                 || (code == ErrorCode.UNAUTHENTICATED && knownSerial >= 0);
     }
 
-    private static ErrorCode codeOf(Throwable error) {
-        return switch (error) {
+    static ErrorCode codeOf(Throwable error) {
+        return switch (TwinlogException.unwrap(error)) {
             case Failure own -> own.code();
             case TwinlogException answer -> answer.code();
             default -> ErrorCode.INTERNAL;
@@ -166,17 +167,31 @@ public final class Link {
             return await("Both sites are primaries, and neither outranks the other. Fence one");
         } else if (!source.is(Phase.PRIMARY) && (own.is(Phase.FENCED) || !mayFeed(source, own))) {
             return await("Neither site is the primary. Promote one");
+        } else if (source.awaitsOther()) {
+            return confirm(primary, source, standby);
         } else if (own.is(Phase.FENCED)) {
             return rejoin(standby, own, source);
         } else if (!outranks(own, source)) {
             return outrank(standby, own, own.record().phase(), own.record().progress(), source);
         } else if (own.is(Phase.EMPTY)) {
-            return own.tables() > 0 ? Sites.enlist(standby, own, source) : beginCopy(primary, source, standby, own);
+            return own.tables() > 0
+                    ? Sites.enlist(standby, own, source, Proviso.STILL_COPYING)
+                    : beginCopy(primary, source, standby, own);
         }
         boolean isAnotherAtWork =
                 knownSerial >= 0 && knownSerial != own.record().serial();
         knownSerial = own.record().serial();
         return isAnotherAtWork ? one.pause(BETWEEN_LOOKS.toNanos()) : pump(primary, source, standby, own);
+    }
+
+    /** The look must come after the primary's reset. If that finds a later primary, the next step fences this one. */
+    private CompletableFuture<?> confirm(Site primary, SiteView source, Site standby) {
+        return standby.look()
+                .thenCompose(own -> own.is(Phase.PRIMARY) || own.supersedes(source)
+                        ? one.pause(BETWEEN_LOOKS.toNanos())
+                        : primary.asIn(source)
+                                .ask(new SiteRequest.Answer(0, ""))
+                                .thenApply(_ -> true));
     }
 
     /** A standby takes nothing from a primary until it has a later generation, so that its promotion outranks that one. */
@@ -199,7 +214,7 @@ public final class Link {
                 .thenCompose(ExtraCommits::exist)
                 .thenApply(exist ->
                         exist ? "it has commits that the primary lacks. See them with: twinlog standby export" : "")
-                .exceptionallyCompose(error -> codeOf(TwinlogException.unwrap(error)) == ErrorCode.CONDITION_FAILED
+                .exceptionallyCompose(error -> codeOf(error) == ErrorCode.CONDITION_FAILED
                         ? CompletableFuture.completedFuture(
                                 TwinlogException.unwrap(error).getMessage())
                         : CompletableFuture.failedFuture(error))
@@ -216,7 +231,13 @@ public final class Link {
 
     /** A new copy would destroy the only other one, and perhaps commits that the primary has lost. So it is the operator's to order. */
     private CompletableFuture<?> stop(Site standby, SiteView own, String why) {
-        String problem = why + ". To give up its tables and copy the primary's, run: twinlog standby start --discard";
+        return report(
+                standby,
+                own,
+                why + ". To give up its tables and copy the primary's, run: twinlog standby start --discard");
+    }
+
+    private CompletableFuture<?> report(Site standby, SiteView own, String problem) {
         CompletableFuture<?> noted = problem.equals(own.record().problem())
                 ? CompletableFuture.completedFuture(true)
                 : write(standby, own, new SiteRequest.Follow(own.record().withProblem(problem)));
@@ -249,12 +270,14 @@ public final class Link {
     }
 
     private CompletableFuture<?> pump(Site primary, SiteView source, Site standby, SiteView own) {
-        Pump pump = new Pump(primary, standby, own, (theirs, written, hasAllCommits) -> {
-            onWritten(primary, theirs, standby, written);
-            if (hasAllCommits && theirs.is(Phase.PRIMARY)) {
-                revocations.onCaughtUp(primary, theirs, standby, written);
-            }
-        });
+        int failed = failures.get();
+        Pump pump = new Pump(
+                primary.patientAfter(failed), standby.patientAfter(failed), own, (theirs, written, hasAllCommits) -> {
+                    onWritten(primary, theirs, standby, written);
+                    if (hasAllCommits && theirs.is(Phase.PRIMARY)) {
+                        revocations.onCaughtUp(primary, theirs, standby, written);
+                    }
+                });
         return pump.run()
                 .whenComplete(
                         (_, _) -> knownSerial = pump.lastWritten().record().serial())
@@ -267,11 +290,19 @@ public final class Link {
                             + last.record().progress().position().version();
                     return (last.is(Phase.COPYING) ? copyAgain(standby, last, source, gap) : stop(standby, last, gap))
                             .thenApply(_ -> true);
-                });
+                })
+                .exceptionallyCompose(error -> codeOf(error) == ErrorCode.TOO_LARGE
+                        ? report(
+                                        standby,
+                                        pump.lastWritten(),
+                                        TwinlogException.unwrap(error).getMessage())
+                                .thenCompose(_ -> one.pause(BETWEEN_REPORTS.toNanos()))
+                        : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<?> copyAgain(Site standby, SiteView own, SiteView source, String why) {
-        return await("The copy begins again: " + why).thenCompose(_ -> Sites.enlist(standby, own, source));
+        return await("The copy begins again: " + why)
+                .thenCompose(_ -> Sites.enlist(standby, own, source, Proviso.STILL_COPYING));
     }
 
     /** The standby keeps its own changes too, since the other site will need them from the moment of a switch. */

@@ -1,6 +1,7 @@
 package io.twinlog.standby;
 
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves commits from a primary to its standby, in rounds, until either changes its role or a call fails. The next round is read
- * while the last is written. During a first copy each round also brings a page of rows.
+ * while the last is written. No more may overlap, since {@link io.twinlog.transactions.site.LinkNews} counts on that. During a
+ * first copy each round also brings a page of rows.
  */
 final class Pump {
     private static final Duration BUSY_PERIOD = Duration.ofMillis(50);
@@ -48,7 +50,9 @@ final class Pump {
         }
 
         long nextNanos() {
-            return askedNanos + (!isCurrent() ? 0 : (page.records().isEmpty() ? IDLE_PERIOD : BUSY_PERIOD).toNanos());
+            // A promotion may be waiting for the next rounds.
+            boolean isIdle = page.records().isEmpty() && !view.is(Phase.FENCED);
+            return askedNanos + (!isCurrent() ? 0 : (isIdle ? IDLE_PERIOD : BUSY_PERIOD).toNanos());
         }
     }
 
@@ -101,7 +105,9 @@ final class Pump {
     }
 
     private void take(SiteRecord before, Round round) {
-        Batch batch = new Batch(before);
+        Batch batch = new Batch(
+                before.with(before.marks().forcedAt(round.view.record().marks().forcedEpoch())),
+                standby.db().protocolVersion() >= Wire.RELEASE_0_9_VERSION);
         round.page.records().forEach(batch::add);
         if (round.copied != null) {
             batch.add(round.copied);
@@ -127,7 +133,7 @@ final class Pump {
     private CompletableFuture<Optional<Round>> read(SiteRecord standbys) {
         long askedNanos = primary.nowNanos();
         return primary.look().thenCompose(view -> {
-            if (!Link.mayFeed(view, written) || !Link.outranks(written, view)) {
+            if (!Link.mayFeed(view, written) || !Link.outranks(written, view) || view.awaitsOther()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
             byte[] cursor = standbys.progress().cursor();

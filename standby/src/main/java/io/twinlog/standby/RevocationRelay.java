@@ -56,12 +56,15 @@ final class RevocationRelay {
 
     /** Gives the names of those that have not confirmed. */
     private CompletableFuture<String> ask(Site standby, Set<Holder> awaited, Version version, long endNanos) {
+        // The last round begins after the time is up, or one silent node would leave the others with their first
+        // answers.
+        boolean isLast = standby.nowNanos() - endNanos >= 0;
         Twinlog impatient = standby.db().withTimeout(PATIENCE);
         return CompletableFuture.allOf(awaited.stream()
                         .map(node -> nodes.obeysCredentials(impatient, node.address(), version)
                                 .handle((obeys, error) -> error == null && obeys && awaited.remove(node)))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> awaited.isEmpty() || standby.nowNanos() - endNanos >= 0
+                .thenCompose(_ -> awaited.isEmpty() || isLast
                         ? CompletableFuture.completedFuture(
                                 awaited.stream().map(Holder::toString).collect(Collectors.joining(", ")))
                         : standby.pause(BETWEEN_QUESTIONS.toNanos())

@@ -5,6 +5,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.wire.Wire;
@@ -17,10 +18,16 @@ import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One site, through a client that has only its addresses. Every request needs {@code admin:*}. */
 public record Site(Twinlog db) {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    /** A change of role waits for the last commits, and then resets. That takes the flushes of so many calls. */
+    static final int CALLS_PER_TURN = 12;
+
+    private static final int MOST_DOUBLINGS = 10;
 
     public CompletableFuture<SiteView> look() {
         return ask(new SiteRequest.Look());
@@ -40,7 +47,30 @@ public record Site(Twinlog db) {
 
     /** Completes once it is the primary. See {@link SiteRequest.Promote}. */
     public CompletableFuture<SiteView> promote(boolean isForced, long epochAbove) {
-        return look().thenCompose(view -> order(new SiteRequest.Promote(isForced, epochAbove, view.nowMillis())));
+        return look().thenCompose(view -> promote(
+                new SiteRequest.Promote(isForced, epochAbove, view.nowMillis()),
+                view,
+                now -> CompletableFuture.completedFuture(now.record().progress().isDrained())));
+    }
+
+    /**
+     * The proof takes some rounds of the link, however slow those are. So the order is repeated while they go on.
+     *
+     * @param isFenced whether the other site is known to be
+     */
+    CompletableFuture<SiteView> promote(
+            SiteRequest.Promote order, SiteView before, Function<SiteView, CompletableFuture<Boolean>> isFenced) {
+        return order(order).exceptionallyCompose(error -> {
+            ErrorCode code = Link.codeOf(error);
+            return !code.retryable() && code != ErrorCode.UNKNOWN_OUTCOME
+                    ? CompletableFuture.failedFuture(error)
+                    : look().thenCompose(now -> isFenced.apply(now)
+                            .thenCompose(fenced ->
+                                    now.record().serial() > before.record().serial()
+                                                    && (fenced || now.is(Phase.PRIMARY))
+                                            ? promote(order, now, isFenced)
+                                            : CompletableFuture.failedFuture(error)));
+        });
     }
 
     /** Ends the pairing, so that no revocation waits for the other site. */
@@ -62,8 +92,14 @@ public record Site(Twinlog db) {
         return new Site(db.inEpoch(view.epoch()));
     }
 
+    /** For calls that carry much. Each failure in a row doubles their time, so a line of any width gets them through at last. */
+    Site patientAfter(int failures) {
+        long millis = db.timeout().toMillis() << Math.min(failures, MOST_DOUBLINGS);
+        return new Site(db.withTimeout(Duration.ofMillis(Math.min(millis, Limits.CALL_TIMEOUT_MS))));
+    }
+
     CompletableFuture<SiteView> order(SiteRequest request) {
-        long endNanos = nowNanos() + db.timeout().toNanos();
+        long endNanos = nowNanos() + CALLS_PER_TURN * db.timeout().toNanos();
         return ask(request).thenCompose(view -> new Site(db.inEpoch(0)).awaitTurn(view, endNanos));
     }
 
@@ -105,7 +141,13 @@ public record Site(Twinlog db) {
             if (db.protocolVersion() < Wire.RELEASE_0_8_VERSION) {
                 throw ErrorCode.BAD_REQUEST.failure("a standby needs feature level 7 at both sites");
             }
-            return db.askSiteAsync(request.encode(), request.writes());
+            byte[] encoded = request.encode();
+            if (db.protocolVersion() < Wire.RELEASE_0_9_VERSION
+                    && encoded.length > Wire.RELEASE_0_8_FRAME_BYTES - 2 * Wire.BATCH_BYTES) {
+                throw ErrorCode.TOO_LARGE.failure("a commit of " + encoded.length
+                        + " bytes needs feature level 8 here. Finish this site's upgrade");
+            }
+            return db.askSiteAsync(encoded, request.writes());
         });
     }
 

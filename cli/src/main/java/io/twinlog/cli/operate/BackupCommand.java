@@ -142,10 +142,10 @@ public final class BackupCommand implements Callable<Integer> {
         long beganNanos = System.nanoTime();
         try (Progress _ = new Progress(() -> state)) {
             long index = committedIndex(db);
-            boolean wasPaired = isPaired(db);
+            boolean wasPaired = isPaired(db.withTimeout(POSITION_TIMEOUT), false);
             String address = copyFromAnyNode(db, index);
             // A standby that was started meanwhile has not found this file to mark.
-            if (!wasPaired && isPaired(db)) {
+            if (!wasPaired && isPaired(db, true)) {
                 PairingMark.putOn(file);
             }
             if (toStandardOutput) {
@@ -160,11 +160,12 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** A backup does not fail for want of this answer. */
-    private static boolean isPaired(Twinlog db) {
-        return new Operator(db.withTimeout(POSITION_TIMEOUT))
+    private static boolean isPaired(Twinlog db, boolean ifUnknown) {
+        return new Operator(db)
                 .status()
-                .handle((status, error) ->
-                        error == null && status.site() != null && status.site().otherSite() != null)
+                .handle((status, error) -> error != null
+                        ? ifUnknown
+                        : status.site() != null && status.site().otherSite() != null)
                 .join();
     }
 

@@ -386,6 +386,8 @@ public final class ClientCore {
             } else if (reply instanceof Reply.Failed failed) {
                 if (!failed.code().retryable()) {
                     nodes.bind();
+                } else if (failed.code() == ErrorCode.UNAVAILABLE) {
+                    nodes.onUnavailable(timing.recent());
                 }
                 sawEpoch(failed.epoch());
                 if (!localCalls.onFailed(failed) && !watches.onFailed(failed) && connection == locator.manager()) {

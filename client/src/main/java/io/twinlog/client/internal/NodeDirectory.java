@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The addresses that the client knows, its connections to them, and the cluster that they must belong to. */
 final class NodeDirectory {
     private static final long LONGEST_DOUBT = 1000 * Timing.MS;
+    private static final long LOOK_AFTER_REFUSAL = 2000 * Timing.MS;
 
     private final Driver driver;
     private final Timing timing;
@@ -44,6 +45,7 @@ final class NodeDirectory {
     private long outnumberedSince = Timing.NEVER;
 
     private long doubtedUntil = Timing.NEVER;
+    private long lookUntil = Long.MIN_VALUE;
 
     /** Whether the cluster that answered first is blank, and another address has led to a site of a pair. */
     private boolean yieldsToPair;
@@ -225,7 +227,9 @@ final class NodeDirectory {
         boolean isElsewhere = founded && site.isElsewhere(welcome);
         if (isElsewhere && welcome.clusterId() != clusterId) {
             yieldsToPair |= mayBeNextStandby() && SiteChoice.isPaired(welcome);
-            return new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
+            return knowsOtherSite() && SiteChoice.isBlank(welcome)
+                    ? new Reply.Rejected(ErrorCode.UNAVAILABLE, "it belongs to an empty cluster")
+                    : new Reply.Rejected(ErrorCode.INCOMPATIBLE, "it belongs to another cluster");
         }
         connection.node.isAtOtherSite = isElsewhere && !site.isOutrankedBy(welcome);
         if (connection.node.isAtOtherSite) {
@@ -294,9 +298,28 @@ final class NodeDirectory {
                 .toList();
     }
 
+    private boolean knowsOtherSite() {
+        return site.isPaired() && !possiblyElsewhere().isEmpty();
+    }
+
+    /** Whatever stands at this site's addresses now, the other site may yet take over. */
+    private boolean mayMoveToOtherSite() {
+        return site.isPaired()
+                && possiblyElsewhere().stream()
+                        .anyMatch(node -> node.isAtOtherSite
+                                && node.rejection != null
+                                && node.rejection.code().retryable());
+    }
+
+    /** A primary that waits after a reset may have been replaced. */
+    void onUnavailable(long now) {
+        lookUntil = site.isPaired() ? now + LOOK_AFTER_REFUSAL : lookUntil;
+    }
+
     /** While its site is not the primary, it keeps asking the other addresses that it was given. */
     boolean lookForPrimary(long now) {
-        List<KnownNode> others = site.isStandby() || isUnsureOfSite(now) ? possiblyElsewhere() : List.of();
+        List<KnownNode> others =
+                site.isStandby() || now < lookUntil || isUnsureOfSite(now) ? possiblyElsewhere() : List.of();
         others.forEach(node -> connectIfRested(node, now));
         return !others.isEmpty();
     }
@@ -429,9 +452,11 @@ final class NodeDirectory {
      * have long held a majority of the seats.
      */
     Reply.@Nullable Rejected finalRejection() {
-        if (supplanted != null) {
-            return supplanted;
-        }
+        Reply.Rejected rejection = supplanted != null ? supplanted : rejectionBySeats();
+        return rejection == null || mayMoveToOtherSite() ? null : rejection;
+    }
+
+    private Reply.@Nullable Rejected rejectionBySeats() {
         Reply.Rejected found = null;
         int asked = 0;
         int refusing = 0;

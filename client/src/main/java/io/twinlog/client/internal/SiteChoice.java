@@ -33,6 +33,10 @@ final class SiteChoice {
         return welcome.site() != null && !siteOf(welcome).isBlank();
     }
 
+    static boolean isBlank(Reply.Welcome welcome) {
+        return siteOf(welcome).isBlank();
+    }
+
     boolean isStandby() {
         return Generations.isStandby(Generations.start(generation));
     }

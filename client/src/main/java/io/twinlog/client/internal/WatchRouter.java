@@ -348,18 +348,21 @@ public final class WatchRouter {
 
     /** A watch that has no room goes to the back of the line. */
     private void tellProgress(Subscription watch) {
-        long bytes = Reply.Changes.heapBytes(List.of());
-        if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
-            Version through = Objects.requireNonNull(watch.after);
-            tell(
-                    watch,
-                    new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through),
-                    bytes,
-                    new Decoding());
+        if (unread.hasRoom(watch.unreadBytes.get(), Reply.Changes.heapBytes(List.of()))) {
+            tellProgressNow(watch);
         } else {
             untold.remove(watch);
             untold.add(watch);
         }
+    }
+
+    private void tellProgressNow(Subscription watch) {
+        Version through = Objects.requireNonNull(watch.after);
+        tell(
+                watch,
+                new Reply.Changes(watch.sequence, watch.target.tableId(), List.of(), through),
+                Reply.Changes.heapBytes(List.of()),
+                new Decoding());
     }
 
     private void addUnread(Subscription watch, long bytes) {
@@ -411,6 +414,10 @@ public final class WatchRouter {
     /** A watch whose table is gone must not be given a later version, from which a new watch would follow the next table. */
     private void skipTo(Subscription watch, Version next, Consumer<Version> tell) {
         if (acceptOfferedTable(watch)) {
+            if (untold.contains(watch)) {
+                // Its listener fills the gap from the last version that it has heard of.
+                tellProgressNow(watch);
+            }
             stop(watch);
             watch.gapsInARow = 0;
             tell.accept(next);

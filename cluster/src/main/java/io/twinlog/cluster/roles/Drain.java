@@ -9,14 +9,18 @@ final class Drain {
     private static final Duration QUIET = Duration.ofMillis(250);
 
     /** A fence must hold even if nothing can be settled. Watchers then get a gap. */
-    private static final Duration LONGEST = Duration.ofSeconds(5);
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
+    private static final Duration LONGEST = Duration.ofSeconds(60);
 
     private final long beganAt;
     private final long lastIndex;
     private long busyAt;
+    private long applied;
+    private long movedAt;
 
     Drain(DiskMember disk, long now) {
-        beganAt = busyAt = now;
+        beganAt = busyAt = movedAt = now;
         lastIndex = disk.group.raft.log().last().index();
     }
 
@@ -24,6 +28,12 @@ final class Drain {
         if (disk.applied() < lastIndex || disk.tables.hasUnsettledCommits()) {
             busyAt = now;
         }
-        return now - busyAt >= QUIET.toNanos() || now - beganAt >= LONGEST.toNanos();
+        if (disk.applied() != applied) {
+            applied = disk.applied();
+            movedAt = now;
+        }
+        return now - busyAt >= QUIET.toNanos()
+                || now - movedAt >= LONGEST_STALL.toNanos()
+                || now - beganAt >= LONGEST.toNanos();
     }
 }

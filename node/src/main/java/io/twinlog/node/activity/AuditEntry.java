@@ -1,21 +1,27 @@
 package io.twinlog.node.activity;
 
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.execute.ValueText;
+import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditTrail;
-import io.twinlog.transactions.state.LoggedCommit;
+import io.twinlog.transactions.state.CommitSummary;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.TableRef;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the commit that recorded it
  * @param time in ISO 8601
  * @param tables empty for a note
+ * @param origin its version at the other site, if this one has copied it from there
  */
 public record AuditEntry(
         String version,
@@ -35,20 +42,30 @@ public record AuditEntry(
         String target,
         String refusal,
         long count,
-        List<Written> tables) {
+        List<Written> tables,
+        @Nullable String origin) {
     /** Begins an action that only its client vouches for. */
     public static final String STATED = "client: ";
 
     private static final String COMMIT = "commit";
     private static final String EXPIRE = "expire";
-    private static final int MOST_KEYS = 10;
+    private static final String COPY = "copy";
+
+    /** The actions whose effect is in the tables. */
+    private static final Pattern OF_TABLES =
+            Pattern.compile(".*\\b(table|index|draft|credential|token|user|permission|limit|tenant|ban|unban)s?\\b.*");
 
     /** @param keys the first few. Once the table is dropped, they and the counts are gone */
     public record Written(String table, long puts, long deletes, List<String> keys) {}
 
     public static List<AuditEntry> ofNotes(Version version, byte[] row) {
-        return AuditTrail.notesIn(row).stream()
-                .map(note -> new AuditEntry(
+        List<AuditEntry> entries = new ArrayList<>();
+        String origin = null;
+        for (AuditNote note : AuditTrail.notesIn(row)) {
+            if (AuditTrail.isOrigin(note)) {
+                origin = note.target();
+            } else {
+                entries.add(new AuditEntry(
                         version.toString(),
                         Instant.ofEpochMilli(note.timeMillis()).toString(),
                         note.credential(),
@@ -58,8 +75,19 @@ public record AuditEntry(
                         note.target(),
                         note.refusal(),
                         note.count(),
-                        List.of()))
-                .toList();
+                        List.of(),
+                        origin));
+            }
+        }
+        return entries;
+    }
+
+    /** For an entry whose commit the site has given up. It still says who acted, but names nothing that the tables lack. */
+    public AuditEntry discarded() {
+        return refusal.isEmpty() && OF_TABLES.matcher(action).matches()
+                ? new AuditEntry(
+                        version, time, credential, address, node, "discarded: " + action, "", "", count, tables, origin)
+                : this;
     }
 
     /**
@@ -68,60 +96,76 @@ public record AuditEntry(
      * @param tables gives null for an index, and for a table that is forgotten
      */
     public static List<AuditEntry> ofCommit(RedoRecord record, IntFunction<@Nullable Table> tables) {
-        LoggedCommit commit = record.commit();
+        Version version = record.commit().version();
         List<AuditEntry> entries = new ArrayList<>();
-        List<Written> written = new ArrayList<>();
-        boolean hasUnknown = false;
-        for (int i = 0; i < commit.parts().size(); i++) {
-            int id = commit.parts().get(i).tableId();
-            ByteSource rows = new ByteSource(record.newRows().get(i));
-            Table table = tables.apply(id);
-            if (id == TableRef.AUDIT_TRAIL.id() && rows.hasRemaining()) {
-                rows.readBytes();
-                entries.addAll(ofNotes(commit.version(), Objects.requireNonNull(rows.readOptionalBytes())));
-            } else if (table == null) {
-                hasUnknown = true;
-            } else if (!table.name().startsWith("_")) {
-                written.add(writtenTo(table, rows));
-            }
+        rowOf(TableRef.AUDIT_TRAIL, record).ifPresent(row -> entries.addAll(ofNotes(version, row)));
+        Optional<byte[]> copied = rowOf(TableRef.COPIED, record);
+        if (copied.isEmpty()) {
+            // A first copy, or a link of release 0.8, does not say whose rows these are.
+            boolean isCopy = rowOf(TableRef.SITE, record).isPresent();
+            ofRows(version, CommitSummary.of(record), isCopy, !entries.isEmpty(), tables)
+                    .ifPresent(entries::add);
+            return entries;
         }
-        if (!written.isEmpty()
-                || (hasUnknown && entries.isEmpty() && !record.credential().equals(FairQueue.OWN_WORK))) {
-            entries.add(new AuditEntry(
-                    commit.version().toString(),
-                    Instant.ofEpochMilli(commit.position().timeMillis()).toString(),
-                    record.credential(),
-                    "",
-                    "",
-                    commit.isExpiry() ? EXPIRE : COMMIT,
-                    "",
-                    "",
-                    1,
-                    written));
+        Set<String> noted = entries.stream()
+                .flatMap(entry -> Stream.ofNullable(entry.origin))
+                .collect(Collectors.toSet());
+        for (CommitSummary summary : CommitSummary.allIn(copied.get())) {
+            ofRows(version, summary, false, noted.contains(summary.version().toString()), tables)
+                    .ifPresent(entries::add);
         }
+        entries.sort(Comparator.comparing(entry -> entry.origin == null ? Version.ZERO : Version.parse(entry.origin)));
         return entries;
     }
 
-    private static Written writtenTo(Table table, ByteSource rows) {
-        List<String> keys = new ArrayList<>();
-        long puts = 0;
-        long deletes = 0;
-        while (rows.hasRemaining()) {
-            byte[] key = rows.readBytes();
-            int length = rows.readVarInt() - 1;
-            rows.skip(Math.max(0, length));
-            puts += length < 0 ? 0 : 1;
-            deletes += length < 0 ? 1 : 0;
-            if (keys.size() < MOST_KEYS) {
-                keys.add(ValueText.of(Keys.decode(key)));
+    /** For a table of which a commit writes one row at most. */
+    private static Optional<byte[]> rowOf(TableRef table, RedoRecord record) {
+        List<byte[]> rows = new ArrayList<>();
+        TableRows.allOf(record).stream()
+                .filter(part -> part.tableId() == table.id())
+                .forEach(part -> part.forEach((_, row) -> rows.add(Objects.requireNonNull(row))));
+        return rows.stream().findFirst();
+    }
+
+    private static Optional<AuditEntry> ofRows(
+            Version version,
+            CommitSummary commit,
+            boolean isCopy,
+            boolean hasNotes,
+            IntFunction<@Nullable Table> tables) {
+        List<Written> written = new ArrayList<>();
+        boolean hasUnknown = false;
+        for (CommitSummary.Part part : commit.parts()) {
+            Table table = tables.apply(part.tableId());
+            if (table == null) {
+                hasUnknown = true;
+            } else if (!table.name().startsWith("_")) {
+                List<String> keys = part.keys().stream()
+                        .map(key -> ValueText.of(Keys.decode(key)))
+                        .toList();
+                written.add(new Written(table.name(), part.puts(), part.deletes(), keys));
             }
         }
-        return new Written(table.name(), puts, deletes, keys);
+        if (written.isEmpty() && (!hasUnknown || hasNotes || commit.credential().equals(FairQueue.OWN_WORK))) {
+            return Optional.empty();
+        }
+        return Optional.of(new AuditEntry(
+                version.toString(),
+                Instant.ofEpochMilli(commit.timeMillis()).toString(),
+                commit.credential(),
+                "",
+                "",
+                isCopy ? COPY : commit.isExpiry() ? EXPIRE : COMMIT,
+                "",
+                "",
+                1,
+                written,
+                commit.version().equals(version) ? null : commit.version().toString()));
     }
 
     /** Otherwise it is a note. */
     public boolean writesRows() {
-        return action.equals(COMMIT) || action.equals(EXPIRE);
+        return action.equals(COMMIT) || action.equals(EXPIRE) || action.equals(COPY);
     }
 
     /** Whether it wrote the table, or changed its definition. */

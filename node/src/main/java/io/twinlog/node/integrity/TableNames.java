@@ -20,6 +20,7 @@ final class TableNames {
         names.put(TableRef.TOMBSTONES, "(dropped names)");
         names.put(TableRef.AUDIT_TRAIL, "(audit trail)");
         names.put(TableRef.SITE, "(site)");
+        names.put(TableRef.COPIED, "(copied commits)");
         for (Table table : schema.tables()) {
             names.put(TableRef.of(table), table.name());
             for (Index index : table.indexes()) {

@@ -2,7 +2,6 @@ package io.twinlog.node.leader;
 
 import io.twinlog.node.sessions.OwnCalls;
 import io.twinlog.ports.NodeLog;
-import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.execute.CredentialHolders;
 import io.twinlog.transactions.execute.Operation;
@@ -43,7 +42,7 @@ public final class HolderKeeper {
             done.accept(new Version(
                     context.memory().epoch(), context.memory().committed().position()));
         });
-        run(key, SchemaChanges.of(new Command.CreateTable(CredentialHolders.TABLE)), write);
+        run(key, SchemaChanges.createTable(CredentialHolders.TABLE), write);
     }
 
     private void run(byte[] key, Operation operation, Runnable then) {

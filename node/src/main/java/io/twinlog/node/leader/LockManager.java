@@ -41,6 +41,7 @@ public final class LockManager {
     private final Expirer expirer;
     private final ReserveNotes reserveNotes;
     private final SchemaMigration migration;
+    private final SiteKeeper site;
 
     private final List<Supplier<Runnable>> tailReaders = new ArrayList<>();
 
@@ -70,6 +71,7 @@ public final class LockManager {
         expirer = new Expirer(context, time, sequencer, ownCalls);
         reserveNotes = new ReserveNotes(context, sequencer, room.recordReserve());
         migration = new SchemaMigration(context, ownCalls);
+        site = new SiteKeeper(context, ownCalls);
     }
 
     public long registration() {
@@ -164,7 +166,8 @@ public final class LockManager {
         diskCommits.publish();
         long wait = Math.min(sessions.poll(nowNanos), tendsLeases() ? leases.poll(nowNanos) : Long.MAX_VALUE);
         reserveNotes.poll();
-        wait = Math.min(wait, context.memory().isStandby() ? Long.MAX_VALUE : tendTables(nowNanos));
+        wait = Math.min(
+                wait, context.memory().isStandby() || site.poll(nowNanos) ? Long.MAX_VALUE : tendTables(nowNanos));
         wait = Math.min(wait, tendsLeases() ? leaseCalls.poll(nowNanos) : Long.MAX_VALUE);
         wait = Math.min(wait, proposeToDisk(nowNanos));
         if (!tailReaders.isEmpty()) {
@@ -202,7 +205,7 @@ public final class LockManager {
     /** The nanoseconds until work that commits have made possible since the last {@link #poll} can be done. */
     public long waitNanos(long nowNanos) {
         boolean now = (leases.hasWork() && tendsLeases()) || !tailReaders.isEmpty();
-        long buildWait = context.memory().isStandby() ? Long.MAX_VALUE : indexes.waitNanos(nowNanos);
+        long buildWait = context.memory().actsAsPrimary() ? indexes.waitNanos(nowNanos) : Long.MAX_VALUE;
         long wait = Math.min(diskCommits.waitNanos(nowNanos), buildWait);
         return now ? 0 : Math.min(wait, sequencer.waitNanos(nowNanos));
     }

@@ -22,7 +22,6 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -37,9 +36,11 @@ import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.diskrows.FetchRequest;
 import io.twinlog.transactions.diskrows.FetchResult;
 import io.twinlog.transactions.diskrows.Fetcher;
+import io.twinlog.transactions.site.LinkNews;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
+import io.twinlog.transactions.state.SiteRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -156,8 +157,8 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     @Override
     public boolean onCall(ClientConnection connection, HandedCall call) {
         ClientLink link = links.of(connection);
-        if (memory().isStandby() && !isServedByStandby(call.request().command())) {
-            Failure refusal = Generations.refusal();
+        if (!memory().actsAsPrimary() && !isServedByStandby(call.request().command())) {
+            Failure refusal = memory().notPrimary();
             link.accept(new Reply.Failed(call.request().sequence(), epoch(), refusal.code(), refusal.getMessage()));
             return false;
         } else if (call.request().command() instanceof Command.Watch watch) {
@@ -294,6 +295,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         memory().setClusterId(logs.clusterId());
         memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.lastDiskIndex());
+        noteSite();
         if (!safepoint.isStopped()) {
             return;
         }
@@ -315,6 +317,18 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
             workerGroup.programs.dropPlans();
         }
         safepoint.resumeWorkers();
+    }
+
+    private void noteSite() {
+        SiteRecord site = disk.hasOtherSite(logs.clusterId()) ? disk.site(logs.clusterId()) : null;
+        memory().setAwaitsOtherSite(site != null && site.awaitsOtherIn(epoch()));
+        if (site != null && memory().isStandby()) {
+            workerGroup.linkNews.observe(site, epoch(), roles.last() instanceof Role.Leading);
+        }
+    }
+
+    public LinkNews linkNews() {
+        return workerGroup.linkNews;
     }
 
     private void announce(Schema committed) {

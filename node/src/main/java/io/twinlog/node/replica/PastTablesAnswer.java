@@ -1,7 +1,9 @@
 package io.twinlog.node.replica;
 
+import io.twinlog.node.watches.Takeover;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -80,12 +82,23 @@ final class PastTablesAnswer {
                 tables.add(table);
             } else if (sameEpoch && past.reaches(at.position(), name)) {
                 tables.addAll(past.at(at.position(), List.of(table.id()), now));
-            } else if (disk.schema().revision() >= now.revision()) {
-                Optional.ofNullable(disk.tableOfCommit(at, table.id())).ifPresent(tables::add);
+            } else if (disk.schema().revision() >= now.revision()
+                    && Generations.of(disk.epoch()) == Generations.of(memory.epoch())) {
+                asOwn(at, table, disk, memory.clusterId())
+                        .map(own -> disk.tableOfCommit(own, table.id()))
+                        .ifPresent(tables::add);
             } else {
                 return Optional.empty();
             }
         }
         return Optional.of(tables);
+    }
+
+    /** The other site's version has a place in this history only if the table stayed as it was until the switch. */
+    private static Optional<Version> asOwn(Version at, Table table, DiskState disk, long clusterId) {
+        return Takeover.isOfOtherSite(at, disk.epoch(), disk.changeLog())
+                ? Takeover.of(at, List.of(table), disk.site(clusterId), disk.changeLog())
+                        .map(Takeover::start)
+                : Optional.of(at);
     }
 }

@@ -4,7 +4,6 @@ import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
-import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.wire.EncodedCall;
 import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.commit.ObjectPool;
@@ -79,8 +78,6 @@ final class CallRunner {
     private static final long NOT_BLOCKED = -1;
     private static final Failure NOT_CAUGHT_UP =
             ErrorCode.UNAVAILABLE.failure("this node is not caught up with a lock manager");
-
-    private static final Failure NOT_PRIMARY = Generations.refusal();
 
     private final Worker worker;
     private final WorkerGroup place;
@@ -223,7 +220,7 @@ final class CallRunner {
     /** Gives the first calls their frames, or ends the batch if none of the rest can run. */
     private void loadNext(@Nullable ExecutionContext tools) {
         clearFrames();
-        boolean commits = tools != null && tools.writing != null && !tools.memory.isStandby();
+        boolean commits = tools != null && tools.writing != null && tools.memory.actsAsPrimary();
         int end = calls.end();
         for (int at = calls.isEmpty() ? end : calls.first();
                 at < end && frames.size() < loadedAtOnce && frames.planBytes() < LOADED_PLAN_BYTES;
@@ -265,8 +262,8 @@ final class CallRunner {
             worker.recycle(call);
         } else if (tools == null || (tools.writing == null && wantsCurrent && !place.isFollowing())) {
             call.session.intake.refuse(call, NOT_CAUGHT_UP);
-        } else if (tools.memory.isStandby() && call.operation == null && !call.encoded.isStaleRead()) {
-            call.session.intake.refuse(call, NOT_PRIMARY);
+        } else if (!tools.memory.actsAsPrimary() && call.operation == null && !call.encoded.isStaleRead()) {
+            call.session.intake.refuse(call, tools.memory.notPrimary());
         } else if (tools.writing == null && wantsCurrent && !call.isCurrentIn(tools.memory)) {
             worker.parked.awaitCurrent(call, tools.memory);
         } else {

@@ -583,6 +583,7 @@ final class Intake {
                         request,
                         !session.link().principal().isEmpty(),
                         place.clock::wallMillis,
+                        place.linkNews,
                         words -> Authors.note(session, words));
                 call.takesLocks = request.writes();
             } else {

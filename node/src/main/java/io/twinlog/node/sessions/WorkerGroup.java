@@ -17,6 +17,7 @@ import io.twinlog.transactions.diskrows.DiskRows;
 import io.twinlog.transactions.execute.Programs;
 import io.twinlog.transactions.execute.Workspace;
 import io.twinlog.transactions.execute.WritingWorkspace;
+import io.twinlog.transactions.site.LinkNews;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -39,6 +40,7 @@ public final class WorkerGroup {
     final LoopTime loopTime = new LoopTime();
     public final Counters counters;
     public final Activity activity;
+    public final LinkNews linkNews;
     final SchemaFeed schemaFeed;
     final AtomicInteger sessions = new AtomicInteger();
 
@@ -68,6 +70,7 @@ public final class WorkerGroup {
         this.diskRows = diskRows;
         this.counters = counters;
         this.activity = new Activity(clock);
+        this.linkNews = new LinkNews(clock);
         this.schemaFeed = new SchemaFeed(budget.answers());
     }
 

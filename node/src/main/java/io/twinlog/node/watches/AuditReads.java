@@ -39,7 +39,11 @@ public final class AuditReads {
         }
 
         public Query continued(Page page) {
-            return new Query(Version.parse(page.next()), sinceMillis, actionsOnly, credential, table, limit);
+            return after(Version.parse(page.next()));
+        }
+
+        public Query after(Version version) {
+            return new Query(version, sinceMillis, actionsOnly, credential, table, limit);
         }
     }
 
@@ -117,7 +121,10 @@ public final class AuditReads {
     }
 
     private void add(List<AuditEntry> found) {
-        found.stream().filter(query::wants).forEach(entries::add);
+        found.stream()
+                .map(entry -> disk.hasDiscarded(Version.parse(entry.version())) ? entry.discarded() : entry)
+                .filter(query::wants)
+                .forEach(entries::add);
     }
 
     private Page pageTo(Version next, boolean more) {

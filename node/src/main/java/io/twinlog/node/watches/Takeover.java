@@ -1,6 +1,7 @@
 package io.twinlog.node.watches;
 
 import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.ChangeLog;
@@ -14,8 +15,17 @@ import java.util.Optional;
  *
  * @param mayHaveLost whether it may also have seen changes that the new site lacks
  */
-record Takeover(Version start, boolean mayHaveLost) {
-    static Optional<Takeover> of(Version after, List<Table> tables, SiteRecord site, ChangeLog log) {
+public record Takeover(Version start, boolean mayHaveLost) {
+    /** Whether the other site gave out this version, so that it cannot be compared with those of this site's commits. */
+    public static boolean isOfOtherSite(Version version, long presentEpoch, ChangeLog log) {
+        long epoch = version.epoch();
+        return !Generations.isStandby(epoch)
+                && Generations.of(epoch) < Generations.of(presentEpoch)
+                && Generations.countOf(epoch) != 0
+                && !log.epochs().includes(epoch, HistoryPosition.UNKNOWN);
+    }
+
+    public static Optional<Takeover> of(Version after, List<Table> tables, SiteRecord site, ChangeLog log) {
         SiteProgress taken = site.progress();
         Version start = log.trustedAfter();
         long oldGeneration = Generations.of(taken.position().version().epoch()) & ~1;

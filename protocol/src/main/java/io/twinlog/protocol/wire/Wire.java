@@ -36,8 +36,14 @@ public final class Wire {
 
     /** Every message starts within this many bytes of its frame's start, which bounds the work of one frame. */
     public static final int BATCH_BYTES = 64 << 10;
-    /** A little more than the largest request, so that one just past its limit gets an error, not a close. */
-    public static final int REQUEST_FRAME_BYTES = Limits.REQUEST_BYTES + (1 << 20);
+    /**
+     * More than the largest request, so that one just past its limit gets an error, not a close. It also holds the largest commit on
+     * its way to a standby: the rows, the record of a keyed request, and what is said about them.
+     */
+    public static final int REQUEST_FRAME_BYTES = Limits.REQUEST_BYTES + (5 << 20);
+
+    /** The same for a node of release 0.8. */
+    public static final int RELEASE_0_8_FRAME_BYTES = Limits.REQUEST_BYTES + (1 << 20);
 
     public static final int REPLY_FRAME_BYTES = 64 << 20;
     public static final int TOKEN_BYTES = 4 << 10;

@@ -2,6 +2,7 @@ package io.twinlog.server.activity;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.watches.AuditReads;
+import io.twinlog.node.watches.AuditResumption;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.NodeStatus;
@@ -27,6 +28,10 @@ public record Audit(Twinlog client) {
     /** One page. It may be empty although more follow. */
     public CompletableFuture<AuditReads.Page> read(AuditReads.Query query) {
         ActivityReports.check(query.limit(), MOST_LINES);
+        return AuditResumption.read(query, this::readAtSite);
+    }
+
+    private CompletableFuture<AuditReads.Page> readAtSite(AuditReads.Query query) {
         Map<String, Object> wish = Map.of(
                 "after", query.after().toString(),
                 "sinceMillis", query.sinceMillis(),

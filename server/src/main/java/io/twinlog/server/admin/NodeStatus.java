@@ -12,6 +12,7 @@ import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.LatencyHistogram;
 import io.twinlog.transactions.state.BackupProgress;
+import io.twinlog.transactions.state.SiteRecord;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -205,8 +206,9 @@ public record NodeStatus(
     }
 
     private static SiteStatus site(Node node) {
+        SiteRecord record = node.disk().site(node.cluster().clusterId());
         return SiteStatus.of(
-                node.disk().site(node.cluster().clusterId()), node.disk().epoch(), System.currentTimeMillis());
+                record, node.disk().epoch(), node.engine().linkNews().lagMillis(record));
     }
 
     NodeStatus withLevelAtMost(int level) {

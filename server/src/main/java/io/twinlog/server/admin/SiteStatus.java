@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentAt in ISO 8601: this site has all that the other had acknowledged by then
  * @param lagMs how long ago that was. Only a standby has it
  * @param hasAll whether the other site was fenced at that time, so that nothing is missing
- * @param problem why it cannot follow
+ * @param problem why it cannot follow, or why a primary does not serve
  */
 public record SiteStatus(
         long epoch,
@@ -30,11 +30,12 @@ public record SiteStatus(
     public static final String PRIMARY = "primary";
 
     public static SiteStatus of(SiteView view) {
-        return of(view.record(), view.epoch(), view.nowMillis());
+        return of(view.record(), view.epoch(), view.lagMillis());
     }
 
-    static SiteStatus of(SiteRecord record, long epoch, long nowMillis) {
+    static SiteStatus of(SiteRecord record, long epoch, long lagMillis) {
         SiteProgress progress = record.progress();
+        String problem = record.awaitsOtherIn(epoch) ? SiteRecord.AWAITS_OTHER : record.problem();
         boolean wasCurrent = progress.currentAtMillis() != 0;
         return new SiteStatus(
                 epoch,
@@ -49,15 +50,16 @@ public record SiteStatus(
                         ? null
                         : progress.position().version().toString(),
                 wasCurrent ? Instant.ofEpochMilli(progress.currentAtMillis()).toString() : null,
-                wasCurrent && record.phase() == Phase.FOLLOWING ? (Long) progress.lagMillis(nowMillis) : null,
+                wasCurrent && record.phase() == Phase.FOLLOWING ? (Long) lagMillis : null,
                 progress.isDrained(),
-                record.problem().isEmpty() ? null : record.problem());
+                problem.isEmpty() ? null : problem);
     }
 
     /** One line for an operator. */
     public String describe() {
         String lag = lagMs == null ? "" : ", %,d ms behind".formatted(lagMs);
         String other = otherSite == null ? "" : "; the other site is " + otherSite;
-        return role + lag + other + (problem == null ? "" : ". It cannot follow: " + problem);
+        String trouble = role.equals(PRIMARY) ? ". It serves only stale reads: " : ". It cannot follow: ";
+        return role + lag + other + (problem == null ? "" : trouble + problem);
     }
 }

@@ -22,7 +22,7 @@ record Timeline(List<Stretch> stretches) {
             }
             return new Place(last, last.last().end());
         }
-        return point.isTime() ? findTime(point) : findVersion(point);
+        return CopiedPoints.place(point, point.isTime() ? findTime(point) : findVersion(point));
     }
 
     /** Whether some stretch has every commit of the full backup. One in a damaged file does not count. */

@@ -21,6 +21,7 @@ import io.twinlog.server.json.WatchLines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -111,8 +112,17 @@ final class DataRoutes {
         Twinlog client = client(call);
         return client.tables()
                 .schemaAsync()
-                .thenApply(_ -> HttpAnswer.json(ResultWriter.answer(
-                        client.epoch(), fields.apply(client.tables().lastKnownSchema()))));
+                .thenCompose(_ -> epochOf(client))
+                .thenApply(epoch -> HttpAnswer.json(
+                        ResultWriter.answer(epoch, fields.apply(client.tables().lastKnownSchema()))));
+    }
+
+    /** A client knows only the epochs of primaries. */
+    private static CompletableFuture<Long> epochOf(Twinlog client) {
+        OptionalLong known = client.lastKnownEpoch();
+        return known.isPresent()
+                ? CompletableFuture.completedFuture(known.getAsLong())
+                : client.staleReads().versionAsync().thenApply(Version::epoch);
     }
 
     private CompletableFuture<Json.Output> createTable(Twinlog db, HttpCall call) {

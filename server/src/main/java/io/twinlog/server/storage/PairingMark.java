@@ -23,8 +23,18 @@ public final class PairingMark {
 
     private PairingMark() {}
 
-    /** Marks a backup, or every one in and below a folder. It is safe to repeat. Throws if there is none. */
-    public static void putOnAll(Path place) throws IOException {
+    /** Marks each backup, and every one in and below each folder. It is safe to repeat. It marks none if a place has none. */
+    public static void putOnAll(List<Path> places) throws IOException {
+        List<Path> backups = new ArrayList<>();
+        for (Path place : places) {
+            backups.addAll(backupsAt(place));
+        }
+        for (Path backup : backups) {
+            putOn(backup);
+        }
+    }
+
+    private static List<Path> backupsAt(Path place) throws IOException {
         List<Path> backups = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(place, FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.filter(Files::isRegularFile).toList()) {
@@ -36,9 +46,7 @@ public final class PairingMark {
         if (backups.isEmpty()) {
             throw new IOException("there is no full backup at " + place);
         }
-        for (Path backup : backups) {
-            putOn(backup);
-        }
+        return backups;
     }
 
     /** The file keeps its time, by which a folder's backups are put in order. */

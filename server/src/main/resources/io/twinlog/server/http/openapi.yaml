@@ -1078,7 +1078,7 @@ components:
         currentAt: {type: [string, "null"], description: It has all that the other site had acknowledged by this time}
         lagMs: {type: [integer, "null"], format: int64, description: How long ago that was. Only a standby has it}
         hasAll: {type: boolean, description: The other site was fenced at that time}
-        problem: {type: [string, "null"], description: Why it cannot follow}
+        problem: {type: [string, "null"], description: "Why it cannot follow, or why a primary serves only stale reads"}
     AuditPage:
       type: object
       required: [entries, next, more, commitsAfter]
@@ -1101,6 +1101,7 @@ components:
         refusal: {type: string, description: "Why it failed, or empty"}
         count: {$ref: "#/components/schemas/Count"}
         tables: {type: array, items: {$ref: "#/components/schemas/WrittenTable"}}
+        origin: {type: [string, "null"], description: "Its version at the other site, if it was copied from there"}
     WrittenTable:
       type: object
       required: [table, puts, deletes, keys]

@@ -25,6 +25,8 @@ import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.SiteProgress;
+import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.StoredState;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.TableWrites;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The real state of a disk log over a map. Each commit has an id, which it carries as its time of expiry. */
 final class ModelCluster {
@@ -117,6 +120,26 @@ final class ModelCluster {
             byte[] row = new ByteSink().writeLong(lastId).toByteArray();
             Writes.append(writes, TableRef.of(schema.tables().getFirst()), row, row, row);
         }
+        return commit(change, writes);
+    }
+
+    /** As a link's step does, it writes the site's record. */
+    Version follow(SiteProgress progress) {
+        SiteRecord record = SiteRecord.inEffect(null, ID, 0).turning(SiteRecord.Phase.FOLLOWING, 0, progress);
+        ByteSink writes = new ByteSink();
+        Writes.append(writes, TableRef.SITE, SiteRecord.key(), record.encode(), null);
+        return commit(null, writes);
+    }
+
+    void resetTo(long epoch) {
+        WriteBatch effects = new WriteBatch();
+        highestEpoch = epoch;
+        disk.reset(++index, epoch, effects);
+        write(effects);
+        apply(new DiskCommand.Register(disk.registration() + 1));
+    }
+
+    private Version commit(@Nullable SchemaChange change, ByteSink writes) {
         commits.add(++lastId);
         apply(new DiskCommand.Commit(
                 disk.registration(),

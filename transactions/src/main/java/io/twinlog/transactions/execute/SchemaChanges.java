@@ -34,6 +34,20 @@ public final class SchemaChanges {
 
     /** Makes the operation for a command that reads or changes the schema. */
     public static Operation of(Command command) {
+        if (command instanceof Command.ReadSchema) {
+            return SchemaChanges::read;
+        }
+        Operation change = changeFor(command);
+        return (workspace, result) -> {
+            // Even the answer that nothing needs to change must not come from a copy.
+            if (!workspace.state.actsAsPrimary()) {
+                throw workspace.state.notPrimary();
+            }
+            change.run(workspace, result);
+        };
+    }
+
+    private static Operation changeFor(Command command) {
         return switch (command) {
             case Command.CreateTable create -> createTable(create.definition());
             case Command.ChangeTable change -> changeTable(change.table(), change.change());
@@ -41,7 +55,6 @@ public final class SchemaChanges {
             case Command.DropTable drop -> dropTable(drop.table());
             case Command.CreateIndex create -> createIndex(create.table(), create.definition());
             case Command.DropIndex drop -> dropIndex(drop.table(), drop.index());
-            case Command.ReadSchema _ -> SchemaChanges::read;
             default -> throw new IllegalArgumentException(command + " is not about the schema");
         };
     }
@@ -57,7 +70,8 @@ public final class SchemaChanges {
         }
     }
 
-    private static Operation createTable(TableDefinition definition) {
+    /** On a standby it succeeds only if the table exists. */
+    public static Operation createTable(TableDefinition definition) {
         return (workspace, _) -> {
             definition.validate();
             Schema schema = workspace.schema();

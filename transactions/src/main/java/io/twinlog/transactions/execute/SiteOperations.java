@@ -4,11 +4,14 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.Version;
 import io.twinlog.transactions.site.Holder;
+import io.twinlog.transactions.site.LinkNews;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.SiteMarks;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -19,22 +22,22 @@ import java.util.function.LongSupplier;
 
 /** Runs a {@link SiteRequest}. Each that writes locks the site's record, and commits the next one with whatever else it changes. */
 public final class SiteOperations implements Operation {
-    /** A primary that the standby had caught up with so lately is not stopped, whatever the operator says. */
-    private static final long ALIVE_MILLIS = 1000;
-
     private final SiteRequest request;
     private final boolean hasCredentials;
     private final LongSupplier wallMillis;
+    private final LinkNews news;
     private final Function<AuditWords, AuditNote> noter;
 
     public SiteOperations(
             SiteRequest request,
             boolean hasCredentials,
             LongSupplier wallMillis,
+            LinkNews news,
             Function<AuditWords, AuditNote> noter) {
         this.request = request;
         this.hasCredentials = hasCredentials;
         this.wallMillis = wallMillis;
+        this.news = news;
         this.noter = noter;
     }
 
@@ -46,6 +49,26 @@ public final class SiteOperations implements Operation {
             }
             read.run(workspace, result);
         };
+    }
+
+    /** A paired primary notes the first epoch in which it serves. In any later one it asks the link, as a revocation does. */
+    public static Operation beginEpoch() {
+        return (workspace, _) -> {
+            SiteRecord record = recordIn(workspace.withLocks(), true);
+            long epoch = workspace.state.epoch();
+            boolean isFirst = record.marks().confirmedEpoch() == 0 && record.epoch() <= epoch;
+            if (record.awaitsOtherIn(epoch)) {
+                store(workspace.withLocks(), record.with(record.revocations().askedAgain()));
+            } else if (isFirst && record.phase() == Phase.PRIMARY) {
+                store(workspace.withLocks(), record.confirmedIn(epoch));
+            }
+        };
+    }
+
+    /** The row is locked already. It must not count against the limits, which the primary's commit beside it may have used up. */
+    private static void store(LockingWorkspace workspace, SiteRecord record) {
+        boolean hasMarks = workspace.state.hasReached(FeatureLevel.RELEASE_0_9);
+        workspace.repeat(TableRef.SITE, SiteRecord.key(), (hasMarks ? record : record.with(SiteMarks.NONE)).encode());
     }
 
     private static SiteRecord recordIn(Workspace workspace, boolean forWrite) {
@@ -67,7 +90,12 @@ public final class SiteOperations implements Operation {
         } else {
             SiteRecord record = request.writes() ? write(workspace.withLocks()) : recordIn(workspace, false);
             SiteView.write(
-                    record, wallMillis.getAsLong(), workspace.schema().tables().size(), hasCredentials, result);
+                    record,
+                    wallMillis.getAsLong(),
+                    workspace.schema().tables().size(),
+                    hasCredentials,
+                    news.lagMillis(record),
+                    result);
         }
     }
 
@@ -78,7 +106,7 @@ public final class SiteOperations implements Operation {
             throw ErrorCode.UNAVAILABLE.failure("this site is changing its role");
         }
         SiteRecord next = switch (request) {
-            case SiteRequest.Pair pair -> pair(record, pair);
+            case SiteRequest.Pair pair -> pair(record, pair).confirmedIn(epoch);
             case SiteRequest.Enlist enlist -> enlist(workspace, record, enlist);
             case SiteRequest.Follow follow -> follow(workspace, record, follow);
             case SiteRequest.Fence _ ->
@@ -86,19 +114,20 @@ public final class SiteOperations implements Operation {
                         ? record.turning(Phase.FENCED, start(Generations.of(epoch) + 1), SiteProgress.NONE)
                         : record;
             case SiteRequest.Promote promote ->
-                record.phase() == Phase.PRIMARY ? record : promote(record, promote, epoch);
+                record.phase() == Phase.PRIMARY ? goOn(record, promote, epoch) : promote(record, promote, epoch);
             case SiteRequest.Unpair _ -> unpair(record);
             case SiteRequest.AskStandby _ ->
                 record.phase() == Phase.PRIMARY && record.otherId() != 0
                         ? record.with(record.revocations().askedAgain())
                         : record;
             case SiteRequest.Answer answer ->
-                record.with(record.revocations().answered(answer.question(), answer.silentNodes()));
+                (record.awaitsOtherIn(epoch) ? record.confirmedIn(epoch) : record)
+                        .with(record.revocations().answered(answer.question(), answer.silentNodes()));
             case SiteRequest.ForgetHolders forget -> forget(workspace, record, forget.holders());
             default -> throw new IllegalStateException(request + " writes nothing");
         };
         if (next.serial() != record.serial()) {
-            workspace.overwrite(TableRef.SITE, SiteRecord.key(), next.encode());
+            store(workspace, next);
             workspace.note(
                     switch (request) {
                         case SiteRequest.Follow follow -> follow.notes();
@@ -147,11 +176,24 @@ public final class SiteOperations implements Operation {
 
     /** The primary's tables come with their own IDs, which this site may have used. So it resets even if it is a standby already. */
     private static SiteRecord enlist(LockingWorkspace workspace, SiteRecord record, SiteRequest.Enlist enlist) {
+        checkProviso(workspace, record, enlist.proviso());
         SiteTables.dropAll(workspace);
         long epoch = workspace.state.epoch();
+        Version shared = enlist.proviso().lastShared();
+        SiteMarks marks =
+                shared == null ? record.marks() : record.marks().discarding(shared, new Version(epoch, Long.MAX_VALUE));
         long generation = Generations.of(Math.max(epoch, enlist.primaryEpoch())) | 1;
         return record.pairedWith(enlist.primaryId(), 0, enlist.sharedId())
-                .turning(Phase.EMPTY, Math.max(epoch + 1, start(generation)), SiteProgress.NONE);
+                .turning(Phase.EMPTY, Math.max(epoch + 1, start(generation)), SiteProgress.NONE)
+                .with(marks);
+    }
+
+    private static void checkProviso(LockingWorkspace workspace, SiteRecord record, SiteRequest.Proviso proviso) {
+        if (!proviso.mayBeWhole() && record.phase().isWhole()) {
+            throw ErrorCode.CONDITION_FAILED.failure("another link has finished the copy");
+        }
+        workspace.lockTable(TableRef.CATALOG, true);
+        proviso.check(workspace.schema(), proviso.seats().isEmpty() ? List.of() : CredentialHolders.listIn(workspace));
     }
 
     private static SiteRecord follow(LockingWorkspace workspace, SiteRecord record, SiteRequest.Follow follow) {
@@ -170,7 +212,22 @@ public final class SiteOperations implements Operation {
             SiteTables.endOwnHold(workspace);
         }
         SiteTables.repeat(workspace, follow.rows(), follow.change());
-        return next;
+        return next.with(record.marks().forcedAt(next.marks().forcedEpoch()));
+    }
+
+    private static SiteRecord goOn(SiteRecord primary, SiteRequest.Promote promote, long epoch) {
+        if (!primary.awaitsOtherIn(epoch)) {
+            return primary;
+        } else if (!promote.isForced()) {
+            throw ErrorCode.UNAVAILABLE.failure(SiteRecord.AWAITS_OTHER);
+        }
+        return primary.confirmedIn(epoch);
+    }
+
+    private static SiteRecord asPrimary(SiteRecord record, long generation, SiteProgress progress) {
+        long epoch = start(generation);
+        return record.turning(Phase.PRIMARY, epoch, progress)
+                .with(record.marks().confirmedIn(0).forcedAt(progress.isDrained() ? 0 : epoch));
     }
 
     private SiteRecord promote(SiteRecord record, SiteRequest.Promote promote, long epoch) {
@@ -185,18 +242,17 @@ public final class SiteOperations implements Operation {
             }
             // The other site may have been promoted since, to the generation after its own.
             long skipped = Math.max(above, Generations.of(record.otherEpoch()) | 1) + 2;
-            return record.turning(Phase.PRIMARY, start(skipped + 1), SiteProgress.NONE);
+            return asPrimary(record, skipped + 1, SiteProgress.NONE);
         }
         SiteProgress progress = record.progress();
-        long nowMillis = wallMillis.getAsLong();
-        boolean isDrained = progress.wasDrainedBetween(promote.givenMillis(), nowMillis);
+        boolean isDrained = news.isDrainedSince(promote.givenMillis(), record);
         if (!isDrained && !promote.isForced()) {
             throw ErrorCode.UNAVAILABLE.failure(
                     "the primary is not known to be fenced, or the link has yet to bring its last commits");
-        } else if (!isDrained && progress.lagMillis(nowMillis) < ALIVE_MILLIS) {
-            throw ErrorCode.UNAVAILABLE.failure("the primary still answers the link. Fence it, or switch as planned");
+        } else if (!isDrained && !news.hasFallenSilent(record)) {
+            throw ErrorCode.UNAVAILABLE.failure("the primary still answers the link, or did within the last "
+                    + Math.ceilDiv(news.silenceMillis(), 1000) + " s. Fence it, or switch as planned");
         }
-        return record.turning(
-                Phase.PRIMARY, start(above + 1), progress.currentAt(progress.currentAtMillis(), 0, isDrained));
+        return asPrimary(record, above + 1, progress.currentAt(progress.currentAtMillis(), 0, isDrained));
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -120,7 +121,8 @@ public final class SiteTables {
         }
         for (TableRows written : rows) {
             TableRef table = new TableRef(written.tableId(), true);
-            if (shared.contains(table)) {
+            if (shared.contains(table)
+                    || (table.equals(TableRef.COPIED) && workspace.state.hasReached(FeatureLevel.RELEASE_0_9))) {
                 written.forEach((key, value) -> {
                     // A longer key is the delete of an index entry that was too long ever to be stored.
                     Failure.checkLimit(value == null ? 0 : key.length, Limits.KEY_BYTES, "bytes in a key");

@@ -3,7 +3,11 @@ package io.twinlog.transactions.site;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.MalformedException;
+import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
+import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.SchemaChange;
@@ -40,7 +44,61 @@ public sealed interface SiteRequest {
     record Pair(long standbyId, long standbyEpoch) implements SiteRequest {}
 
     /** Drops every table, and makes the site a standby. */
-    record Enlist(long primaryId, long primaryEpoch, long sharedId) implements SiteRequest {}
+    record Enlist(long primaryId, long primaryEpoch, long sharedId, Proviso proviso) implements SiteRequest {}
+
+    /**
+     * What an {@link Enlist} rests on, which its commit checks. Release 0.8 neither sends nor reads it.
+     *
+     * @param mayHaveTables whether the operator has given those up
+     * @param mayBeWhole false for a link, which may begin a first copy again, but not after another has finished it
+     * @param seats the addresses at which nodes may hold credentials, or none to leave that unchecked
+     * @param lastShared its own commits after this version are lost with the tables. Null if that is not known
+     */
+    record Proviso(
+            boolean mayHaveTables,
+            boolean mayBeWhole,
+            List<String> seats,
+            @Nullable Version lastShared) {
+        public static final Proviso NONE = new Proviso(true, true, List.of(), null);
+        public static final Proviso STILL_COPYING = new Proviso(true, false, List.of(), null);
+
+        /** The store's own tables begin with an underscore. The record of holders goes with them, and no revocation would wait for those. */
+        public void check(Schema schema, List<Holder> holders) {
+            List<String> names = schema.tables().stream()
+                    .map(Table::name)
+                    .filter(name -> !name.startsWith("_"))
+                    .toList();
+            List<Holder> others = holders.stream()
+                    .filter(node -> !seats.contains(node.address()))
+                    .toList();
+            if (!mayHaveTables && !names.isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure("this site has tables, such as " + names.getFirst()
+                        + ", and would lose them all. Give --discard");
+            } else if (!others.isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "this site has read replicas or former seats: " + others
+                                + ". Stop them until it is the standby. If they no longer run, say so with 'twinlog credentials forget NODE'");
+            }
+        }
+
+        private void write(ByteSink out) {
+            out.writeBoolean(mayHaveTables).writeBoolean(mayBeWhole);
+            out.writeList(seats, (seat, to) -> to.writeString(seat)).writeBoolean(lastShared != null);
+            if (lastShared != null) {
+                lastShared.write(out);
+            }
+        }
+
+        private static Proviso read(ByteSource in) {
+            return in.hasRemaining()
+                    ? new Proviso(
+                            in.readBoolean(),
+                            in.readBoolean(),
+                            in.readList(ByteSource::readString),
+                            in.readBoolean() ? Version.read(in) : null)
+                    : NONE;
+        }
+    }
 
     /**
      * Repeats some of the primary's work on a standby, unless its record has changed since the one that this follows.
@@ -60,7 +118,8 @@ public sealed interface SiteRequest {
     /**
      * @param isForced the operator's word that the other site is stopped or fenced
      * @param epochAbove one that the other site has had, or zero
-     * @param givenMillis by this site's wall clock. A fenced site can be forced back, so earlier news of its fence counts for nothing
+     * @param givenMillis by this site's wall clock. It names the order through its repeats. A fenced site can be forced back, so
+     *     news of its fence from before the order counts for nothing
      */
     record Promote(boolean isForced, long epochAbove, long givenMillis) implements SiteRequest {}
 
@@ -70,7 +129,11 @@ public sealed interface SiteRequest {
     /** Asks the link whether the other site obeys the credentials as they are now. It writes nothing if there is no other site. */
     record AskStandby() implements SiteRequest {}
 
-    /** @param silentNodes empty if every node of the other site does */
+    /**
+     * A link sends it only after it has found the other site still a standby, in this epoch. So it also ends the wait after a reset.
+     *
+     * @param silentNodes empty if every node of the other site does
+     */
     record Answer(long question, String silentNodes) implements SiteRequest {}
 
     /** The result is a list of {@link Holder}. A standby serves no ordinary read that is sure to be current. */
@@ -109,10 +172,10 @@ public sealed interface SiteRequest {
             case ReadRows read -> out.writeByte(READ_ROWS).writeBytes(read.cursor);
             case Pair pair -> out.writeByte(PAIR).writeLong(pair.standbyId).writeVarLong(pair.standbyEpoch);
             case Enlist enlist ->
-                out.writeByte(ENLIST)
+                enlist.proviso.write(out.writeByte(ENLIST)
                         .writeLong(enlist.primaryId)
                         .writeVarLong(enlist.primaryEpoch)
-                        .writeLong(enlist.sharedId);
+                        .writeLong(enlist.sharedId));
             case Follow follow -> {
                 out.writeByte(FOLLOW).writeBytes(follow.next.encode()).writeList(follow.rows, TableRows::write);
                 SchemaChange.write(follow.change, out);
@@ -142,7 +205,7 @@ public sealed interface SiteRequest {
             case READ_SCHEMA -> new ReadSchema();
             case READ_ROWS -> new ReadRows(in.readBytes());
             case PAIR -> new Pair(in.readLong(), in.readVarLong());
-            case ENLIST -> new Enlist(in.readLong(), in.readVarLong(), in.readLong());
+            case ENLIST -> new Enlist(in.readLong(), in.readVarLong(), in.readLong(), Proviso.read(in));
             case FOLLOW ->
                 new Follow(
                         SiteRecord.decode(in.readBytes()),

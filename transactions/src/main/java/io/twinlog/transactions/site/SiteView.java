@@ -13,8 +13,10 @@ import io.twinlog.transactions.state.SiteRecord;
  * @param nowMillis by the lock manager's wall clock
  * @param tables how many it has
  * @param hasCredentials whether its callers need one
+ * @param lagMillis see {@link LinkNews#lagMillis}
  */
-public record SiteView(Version version, SiteRecord record, long nowMillis, int tables, boolean hasCredentials) {
+public record SiteView(
+        Version version, SiteRecord record, long nowMillis, int tables, boolean hasCredentials, long lagMillis) {
     public long epoch() {
         return version.epoch();
     }
@@ -32,6 +34,10 @@ public record SiteView(Version version, SiteRecord record, long nowMillis, int t
         return record.phase() == phase;
     }
 
+    public boolean awaitsOther() {
+        return record.awaitsOtherIn(epoch());
+    }
+
     public boolean isPairedWith(SiteView other) {
         return record.otherId() == other.record.siteId() && other.record.otherId() == record.siteId();
     }
@@ -43,16 +49,28 @@ public record SiteView(Version version, SiteRecord record, long nowMillis, int t
         return record.sharedId() == other.record.sharedId() && latest > other.generation();
     }
 
-    public static void write(SiteRecord record, long nowMillis, int tables, boolean hasCredentials, ByteSink out) {
+    public static void write(
+            SiteRecord record, long nowMillis, int tables, boolean hasCredentials, long lagMillis, ByteSink out) {
         out.writeBytes(record.encode())
                 .writeLong(nowMillis)
                 .writeVarLong(tables)
-                .writeBoolean(hasCredentials);
+                .writeBoolean(hasCredentials)
+                .writeVarLong(lagMillis);
     }
 
     public static SiteView decode(Version version, byte[] encoded) {
         ByteSource in = new ByteSource(encoded);
+        SiteRecord record = SiteRecord.decode(in.readBytes());
+        long nowMillis = in.readLong();
         return new SiteView(
-                version, SiteRecord.decode(in.readBytes()), in.readLong(), in.readVarInt(), in.readBoolean());
+                version,
+                record,
+                nowMillis,
+                in.readVarInt(),
+                in.readBoolean(),
+                // Release 0.8 sends none.
+                in.hasRemaining()
+                        ? in.readVarLong()
+                        : Math.abs(nowMillis - record.progress().currentAtMillis()));
     }
 }

@@ -10,7 +10,18 @@ import java.util.List;
  * compared between nodes, and go into both kinds of backup. No transaction can name the table, and nothing deletes from it.
  */
 public final class AuditTrail {
+    private static final String COPIED = "copy entries of version";
+
     private AuditTrail() {}
+
+    /** At a standby it stands before the notes of each of the primary's commits. No other note has a count of zero. */
+    public static AuditNote origin(Version primarys, long timeMillis) {
+        return new AuditNote(timeMillis, "", "", "", COPIED, primarys.toString(), "", 0);
+    }
+
+    public static boolean isOrigin(AuditNote note) {
+        return note.count() == 0 && note.action().equals(COPIED);
+    }
 
     /** The commit as it is settled, with one more write if it has notes. */
     static DiskCommand.Commit withRow(DiskCommand.Commit commit, Version version) {

@@ -191,6 +191,11 @@ public final class DiskState implements DiskMachine {
         return SiteRecord.inEffect(site, clusterId, epoch);
     }
 
+    /** Whether the site has given up this commit of its own, for a new copy of the other's tables. */
+    public boolean hasDiscarded(Version commit) {
+        return site != null && site.marks().isDiscarded(commit);
+    }
+
     public boolean hasOtherSite(long clusterId) {
         return site != null && site.siteId() == clusterId && site.otherId() != 0;
     }

@@ -2,6 +2,8 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.HistoryPosition;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * entries that are not yet committed, which {@link #rollBack} takes out again. Elsewhere the tail is what is committed.
  */
 public final class MemoryState {
+    private static final Failure NOT_PRIMARY = Generations.refusal();
+    private static final Failure AWAITS_OTHER_SITE = ErrorCode.UNAVAILABLE.failure(SiteRecord.AWAITS_OTHER);
 
     private final Safepoint safepoint;
     private final HistoryId history;
@@ -37,6 +41,7 @@ public final class MemoryState {
     private volatile int featureLevel;
     private volatile long clusterId;
     private volatile boolean schemaConfirmed;
+    private volatile boolean awaitsOtherSite;
     private long registration;
     private String registeredNode = "";
     private LogWatermark committed = LogWatermark.START;
@@ -76,6 +81,23 @@ public final class MemoryState {
     /** Whether this epoch is a standby's, or a fenced site's. */
     public boolean isStandby() {
         return isStandby;
+    }
+
+    /** See {@link SiteRecord#awaitsOtherIn}. */
+    public void setAwaitsOtherSite(boolean awaits) {
+        if (awaitsOtherSite != awaits) {
+            awaitsOtherSite = awaits;
+        }
+    }
+
+    /** Otherwise it serves only stale reads, the link and backups. */
+    public boolean actsAsPrimary() {
+        return !isStandby && !awaitsOtherSite;
+    }
+
+    /** Why it does not. */
+    public Failure notPrimary() {
+        return isStandby ? NOT_PRIMARY : AWAITS_OTHER_SITE;
     }
 
     public int featureLevel() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param position in the primary's change log. One with no time names only a version, and no commit
  * @param revision of the primary's schema. The edits up to it are not made again
  * @param cursor the store's key at which the first copy goes on, or null once it has read every table
- * @param expiryMillis a time that the primary's {@link ExpiryClock} has reached, or zero
+ * @param expiryMillis the latest reading of the primary's {@link ExpiryClock}, or zero. A reset there can set it back
  * @param currentAtMillis it has all that the primary had acknowledged by this time of its own wall clock. Zero if it never had
  * @param isDrained whether the primary was fenced at that time
  */
@@ -38,16 +38,6 @@ public record SiteProgress(
         return position.version().equals(Version.ZERO);
     }
 
-    /** A clock that has gone back must not make old news look fresh. */
-    public long lagMillis(long nowMillis) {
-        return Math.abs(nowMillis - currentAtMillis);
-    }
-
-    /** Whether the link has found the primary fenced, and had all its commits, between these times. */
-    public boolean wasDrainedBetween(long fromMillis, long toMillis) {
-        return isDrained && currentAtMillis >= fromMillis && currentAtMillis <= toMillis;
-    }
-
     /** Whether the page has the commits that come next, in the same history. */
     public boolean isContinuedBy(RedoPage page) {
         return position.timeMillis() == 0 ? !page.isGap() : page.continues(position);
@@ -57,7 +47,7 @@ public record SiteProgress(
         long later = commit.schemaChange() instanceof SchemaChange.Edit change
                 ? Math.max(revision, change.edit().revision())
                 : revision;
-        long expiry = Math.max(expiryMillis, commit.position().expiryMillis());
+        long expiry = latestExpiry(commit.position().expiryMillis());
         return new SiteProgress(commit.position(), later, cursor, expiry, currentAtMillis, false, writes.with(commit));
     }
 
@@ -67,7 +57,11 @@ public record SiteProgress(
 
     public SiteProgress currentAt(long millis, long primarysExpiryMillis, boolean drained) {
         return new SiteProgress(
-                position, revision, cursor, Math.max(expiryMillis, primarysExpiryMillis), millis, drained, writes);
+                position, revision, cursor, latestExpiry(primarysExpiryMillis), millis, drained, writes);
+    }
+
+    private long latestExpiry(long reading) {
+        return reading == 0 ? expiryMillis : reading;
     }
 
     ByteSink write(ByteSink out) {

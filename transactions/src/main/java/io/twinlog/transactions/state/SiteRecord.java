@@ -31,7 +31,12 @@ public record SiteRecord(
         SiteProgress progress,
         Branch branch,
         RevocationWait revocations,
-        String problem) {
+        String problem,
+        SiteMarks marks) {
+    public static final String AWAITS_OTHER =
+            "this primary has been reset, and waits for the link to find that the other site has not taken over."
+                    + " If that site is stopped, or is still the standby, run here: twinlog standby promote --force";
+
     /** The ordinals are stored. */
     public enum Phase {
         PRIMARY,
@@ -71,7 +76,8 @@ public record SiteRecord(
                         SiteProgress.NONE,
                         Branch.NONE,
                         RevocationWait.NONE,
-                        "");
+                        "",
+                        SiteMarks.NONE);
         // Disks that went back may have lost the record of their fence.
         return own.phase == Phase.PRIMARY && Generations.isStandby(epoch) && own.epoch <= epoch
                 ? own.turning(Phase.FENCED, own.epoch, SiteProgress.NONE)
@@ -83,12 +89,34 @@ public record SiteRecord(
         boolean takesOver = phase == Phase.FOLLOWING && next == Phase.PRIMARY;
         Branch latest = takesOver ? new Branch(otherId, progress.position(), fromEpoch) : branch;
         return new SiteRecord(
-                siteId, serial + 1, next, fromEpoch, sharedId, otherId, otherEpoch, kept, latest, revocations, "");
+                siteId,
+                serial + 1,
+                next,
+                fromEpoch,
+                sharedId,
+                otherId,
+                otherEpoch,
+                kept,
+                latest,
+                revocations,
+                "",
+                marks);
     }
 
     public SiteRecord withProblem(String why) {
         return new SiteRecord(
-                siteId, serial + 1, phase, epoch, sharedId, otherId, otherEpoch, progress, branch, revocations, why);
+                siteId,
+                serial + 1,
+                phase,
+                epoch,
+                sharedId,
+                otherId,
+                otherEpoch,
+                progress,
+                branch,
+                revocations,
+                why,
+                marks);
     }
 
     public SiteRecord with(RevocationWait wait) {
@@ -105,7 +133,38 @@ public record SiteRecord(
                         progress,
                         branch,
                         wait,
-                        problem);
+                        problem,
+                        marks);
+    }
+
+    /** It keeps its serial. */
+    public SiteRecord with(SiteMarks next) {
+        return new SiteRecord(
+                siteId,
+                serial,
+                phase,
+                epoch,
+                sharedId,
+                otherId,
+                otherEpoch,
+                progress,
+                branch,
+                revocations,
+                problem,
+                next);
+    }
+
+    /** The next record of a primary which knows that the other site had not taken over when this epoch began. */
+    public SiteRecord confirmedIn(long present) {
+        return marks.confirmedEpoch() == present ? this : withProblem("").with(marks.confirmedIn(present));
+    }
+
+    /** Whether it is a primary that has been reset, and so may have been stopped and replaced. It serves only stale reads then. */
+    public boolean awaitsOtherIn(long present) {
+        return phase == Phase.PRIMARY
+                && otherId != 0
+                && marks.confirmedEpoch() != 0
+                && marks.confirmedEpoch() < present;
     }
 
     /** Whether the cluster has ever been one of two sites. */
@@ -116,22 +175,21 @@ public record SiteRecord(
     /** It keeps the other's epoch, to stay above it, and its progress, by which watches resume. */
     public SiteRecord unpaired() {
         return new SiteRecord(
-                siteId, serial + 1, phase, epoch, sharedId, 0, otherEpoch, progress, branch, revocations, "");
+                siteId, serial + 1, phase, epoch, sharedId, 0, otherEpoch, progress, branch, revocations, "", marks);
     }
 
     /** It keeps no progress in the commits of a third site. */
     public SiteRecord pairedWith(long other, long itsEpoch, long shared) {
         SiteProgress kept = other == otherId ? progress : SiteProgress.NONE;
-        return new SiteRecord(siteId, serial + 1, phase, epoch, shared, other, itsEpoch, kept, branch, revocations, "");
+        return new SiteRecord(
+                siteId, serial + 1, phase, epoch, shared, other, itsEpoch, kept, branch, revocations, "", marks);
     }
 
     public byte[] encode() {
         ByteSink out = new ByteSink().writeLong(siteId).writeVarLong(serial).writeByte(phase.ordinal());
         out.writeVarLong(epoch).writeLong(sharedId).writeLong(otherId).writeVarLong(otherEpoch);
-        return revocations
-                .write(branch.write(progress.write(out)))
-                .writeString(problem)
-                .toByteArray();
+        revocations.write(branch.write(progress.write(out))).writeString(problem);
+        return marks.write(out).toByteArray();
     }
 
     /** Those that an entry of the disk log stores, or a row of the outbox. */
@@ -160,6 +218,7 @@ public record SiteRecord(
                 SiteProgress.read(in),
                 Branch.read(in),
                 RevocationWait.read(in),
-                in.readString());
+                in.readString(),
+                SiteMarks.read(in));
     }
 }

@@ -33,6 +33,9 @@ public record TableRef(int id, boolean onDisk) {
     /** The {@link SiteRecord}. */
     public static final TableRef SITE = new TableRef(5, true);
 
+    /** Its one row lists the {@link CommitSummary summaries} of the primary's commits that a standby's last commit repeats. */
+    public static final TableRef COPIED = new TableRef(6, true);
+
     public static TableRef of(Table table) {
         return new TableRef(table.id(), table.definition().storage() == Storage.DISK);
     }

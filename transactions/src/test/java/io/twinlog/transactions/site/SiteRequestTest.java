@@ -13,6 +13,7 @@ import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.LastWrites;
 import io.twinlog.transactions.state.RevocationWait;
 import io.twinlog.transactions.state.SchemaChange;
+import io.twinlog.transactions.state.SiteMarks;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
 import java.util.Arrays;
@@ -57,7 +58,11 @@ class SiteRequestTest {
                 progress,
                 new Branch(random.nextLong(), progress.position(), number()),
                 new RevocationWait(number(), number(), "n1"),
-                "why");
+                "why",
+                random.nextBoolean()
+                        ? SiteMarks.NONE
+                        : new SiteMarks(number(), number(), List.of())
+                                .discarding(new Version(number(), 1), new Version(number(), 2)));
     }
 
     private SiteRequest request() {
@@ -68,7 +73,13 @@ class SiteRequestTest {
                 new SiteRequest.ReadSchema(),
                 new SiteRequest.ReadRows(bytes()),
                 new SiteRequest.Pair(random.nextLong(), number()),
-                new SiteRequest.Enlist(random.nextLong(), number(), random.nextLong()),
+                new SiteRequest.Enlist(
+                        random.nextLong(), number(), random.nextLong(), SiteRequest.Proviso.STILL_COPYING),
+                new SiteRequest.Enlist(
+                        random.nextLong(),
+                        number(),
+                        random.nextLong(),
+                        new SiteRequest.Proviso(false, true, List.of("db1:7400"), new Version(number(), 1))),
                 new SiteRequest.Follow(record()),
                 new SiteRequest.Follow(
                         record(),

@@ -1,10 +1,9 @@
 package io.twinlog.simulation.sites;
 
 import static io.twinlog.simulation.sites.Pair.DISK;
-import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
@@ -18,33 +17,10 @@ import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Switches that are taken back, repeated or given to the wrong site. */
-class OddSwitchesTest {
-    private final Pair pair = new Pair(1);
-    private final SimulatedCluster east = pair.east;
-    private final SimulatedCluster west = pair.west;
-
-    @AfterEach
-    void close() {
-        pair.close();
-    }
-
-    private void assertRefused(CompletableFuture<?> call, String words) {
-        assertThatThrownBy(() -> pair.await(call)).hasMessageContaining(words);
-    }
-
-    private Version write(SimulatedCluster site, String id) {
-        return pair.await(put(pair.at(site), DISK, id, 1)).version();
-    }
-
-    private SiteView force(SimulatedCluster site) {
-        return pair.await(pair.site(site).promote(true, 0));
-    }
-
+class OddSwitchesTest extends SiteScenario {
     private void fenceAndDrain() {
         SimulatedClient link = pair.follow();
         pair.await(pair.site(east).fence());
@@ -75,7 +51,9 @@ class OddSwitchesTest {
         force(east);
         Version late = write(east, "late");
 
-        assertRefused(Sites.switchTo(pair.site(west), pair.site(east)), "not known to be fenced");
+        assertRefused(Sites.switchTo(pair.site(west), pair.site(east)), "nothing was changed");
+        pair.await(pair.site(east).fence());
+        assertRefused(pair.site(west).promote(false, 0), "not known to be fenced");
 
         pair.startLink();
         assertThat(pair.await(pair.site(west).promote(false, 0)).version()).isGreaterThan(late);
@@ -98,7 +76,7 @@ class OddSwitchesTest {
                 .forEach(node -> node.host().jumpWallClock(-Duration.ofHours(1).toMillis()));
 
         SiteView view = pair.await(pair.site(west).look());
-        assertThat(view.record().progress().lagMillis(view.nowMillis())).isGreaterThan(10_000);
+        assertThat(view.lagMillis()).isGreaterThan(10_000);
         assertThat(force(west).is(Phase.PRIMARY)).isTrue();
     }
 
@@ -216,5 +194,17 @@ class OddSwitchesTest {
         forceWestUnheard();
 
         assertRefused(Sites.switchTo(pair.site(east), pair.site(west)), "has taken over");
+    }
+
+    @Test
+    @KnownBug(journal = "two-forced-promotions-can-lower-the-epoch", failsWith = "the later primary's version")
+    void aForcedPromotionOutranksAPrimaryThatWasForcedBackUnheard() {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).fence());
+        force(east);
+        Version last = write(east, "a");
+        east.nodes().forEach(SimulatedNode::kill);
+
+        assertThat(force(west).version()).as("the later primary's version").isGreaterThan(last);
     }
 }

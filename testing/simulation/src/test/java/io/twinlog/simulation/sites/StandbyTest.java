@@ -211,6 +211,7 @@ class StandbyTest {
             site.nodes().forEach(node -> OldCopies.giveEpochAbove(node, 5_000_000_000_000L));
             site.nodes().forEach(OldCopies::startRestored);
             site.awaitReady(site.nodes());
+            pair.await(pair.site(site).promote(true, 0));
         }
 
         assertThat(pair.await(put(pair.at(east), DISK, "a", 1)).epoch()).isBetween(5_000_000_000_000L, promoted - 1);

@@ -42,10 +42,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each transaction adds one to a row of its own, and to two totals. Faults hit both sites and the links, between and during
- * switches of both kinds. {@code -Dsites.seeds=N} runs more seeds.
+ * Each transaction adds one to a row of its own, and to two totals. It also puts a row with a time to live. Faults and steps
+ * of the clocks hit both sites and the links, between and during switches of both kinds. {@code -Dsites.seeds=N} runs more seeds.
  */
 class SwitchSeedsTest {
+    private static final Duration LIFE = Duration.ofHours(1);
+
     private Pair pair;
     private Dice dice;
     private final List<SimulatedClient> links = new ArrayList<>();
@@ -67,6 +69,7 @@ class SwitchSeedsTest {
         try (Pair sites = new Pair(seed)) {
             pair = sites;
             dice = pair.east.world().diceFor("sites");
+            jumpClocks(pair.east.world().diceFor("clocks"));
             links.add(pair.follow());
             links.add(pair.startLink());
             for (int client = 0; client < 3; client++) {
@@ -97,6 +100,18 @@ class SwitchSeedsTest {
         }
     }
 
+    /** A whole site steps, or one machine, by seconds or by more than a timed row lives. */
+    private void jumpClocks(Dice clocks) {
+        List<SimulatedNode> site = clocks.pick(List.of(pair.east, pair.west)).nodes();
+        long most = clocks.chance(0.5) ? 20_000 : 4 * LIFE.toMillis();
+        long step = clocks.nextLong(2 * most) - most;
+        (clocks.chance(0.7) ? site : List.of(clocks.pick(site)))
+                .forEach(node -> node.host().jumpWallClock(step));
+        if (!isOver) {
+            pair.east.world().after(clocks.between(0, 4 * SECOND), () -> jumpClocks(clocks));
+        }
+    }
+
     private void later(Runnable step) {
         if (!isOver) {
             pair.east.world().after(dice.between(0, 60 * MILLISECOND), step);
@@ -107,6 +122,7 @@ class SwitchSeedsTest {
         String id = "call" + calls++;
         Steps steps = new Steps();
         List.of("first", id, "second").forEach(row -> steps.add(DISK, with("id", row), "count", Terms.value(1)));
+        steps.put(DISK, with("id", "timed " + id).and("count", 1)).ttl(LIFE);
         open++;
         var _ = db.runAsync(steps).whenComplete((result, error) -> {
             open--;
@@ -211,10 +227,12 @@ class SwitchSeedsTest {
 
     private void export(SimulatedCluster old, Version lastShared) {
         ExtraCommits extra = insist(() -> ExtraCommits.of(pair.site(old), pair.site(pair.otherThan(old))));
+        int tableId = old.awaitLeader().node().disk().schema().table(DISK).id();
         while (!extra.isOver()) {
             insist(extra::next).forEach(record -> {
                 assertThat(record.commit().version()).isGreaterThan(lastShared);
-                TableRows.allOf(record)
+                TableRows.allOf(record).stream()
+                        .filter(rows -> rows.tableId() == tableId)
                         .forEach(rows -> rows.forEach((key, _) ->
                                 exported.add(((Value.Text) Keys.decode(key).getFirst()).value())));
             });
@@ -231,6 +249,9 @@ class SwitchSeedsTest {
                     .map(row -> row.getLong("count"))
                     .orElse(0L);
             total += atPrimary;
+            assertThat(pair.staleCount(db, DISK, "timed " + id))
+                    .as("the timed row of %s", id)
+                    .isEqualTo(atPrimary == 0 ? -1 : 1);
             assertThat(atPrimary + (exported.contains(id) ? 1 : 0))
                     .as("the runs of %s, which was acknowledged at %s", id, acknowledged.get(id))
                     .isBetween(acknowledged.containsKey(id) ? 1L : 0L, refused.contains(id) ? 0L : 1L);

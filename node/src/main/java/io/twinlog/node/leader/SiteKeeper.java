@@ -1,0 +1,48 @@
+package io.twinlog.node.leader;
+
+import io.twinlog.node.sessions.OwnCalls;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.NodeLog;
+import io.twinlog.transactions.execute.SiteOperations;
+import io.twinlog.transactions.state.SiteRecord;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+
+/** Runs {@link SiteOperations#beginEpoch} for a primary that has another site. */
+final class SiteKeeper {
+    private static final Logger LOG = NodeLog.of(SiteKeeper.class);
+    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EngineContext context;
+    private final OwnCalls ownCalls;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private long dueAtNanos = Long.MIN_VALUE;
+
+    SiteKeeper(EngineContext context, OwnCalls ownCalls) {
+        this.context = context;
+        this.ownCalls = ownCalls;
+    }
+
+    /** Returns whether the site waits for the other. */
+    boolean poll(long nowNanos) {
+        long clusterId = context.logs().clusterId();
+        if (!context.disk().hasOtherSite(clusterId) || !context.memory().hasReached(FeatureLevel.RELEASE_0_9)) {
+            return false;
+        }
+        SiteRecord site = context.disk().site(clusterId);
+        boolean awaits = site.awaitsOtherIn(context.memory().epoch());
+        if (nowNanos >= dueAtNanos && (awaits || site.marks().confirmedEpoch() == 0)) {
+            dueAtNanos = Long.MAX_VALUE;
+            ownCalls.run(SiteOperations.beginEpoch(), failure -> {
+                if (failure.isPresent()) {
+                    dueAtNanos = context.clock().nowNanos() + pauseNanos;
+                    pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+                } else if (awaits) {
+                    LOG.info("For now, {}", SiteRecord.AWAITS_OTHER);
+                }
+            });
+        }
+        return awaits;
+    }
+}
