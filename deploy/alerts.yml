@@ -1,21 +1,28 @@
-# Example Prometheus rules for one cluster, scraped under the job name "twinlog".
+# Example Prometheus rules. Scrape each cluster or site as a job of its own.
 groups:
   - name: twinlog
     rules:
       - alert: TwinlogNoLockManager
         # A node that cannot judge the scraper's token says only whether it is ready, which it is not without a lock manager.
-        expr: absent(twinlog_lock_manager == 1) and absent(twinlog_ready == 1 unless twinlog_lock_manager)
+        # A site with no metrics counts for an hour, and then for as long as Prometheus tries to scrape it.
+        expr: >-
+          (
+            group by (job) (last_over_time(twinlog_ready[1h]))
+            or (group by (job) (up) and group by (job) (last_over_time(twinlog_ready[15d])))
+          )
+          unless group by (job) (twinlog_lock_manager == 1 or (twinlog_ready == 1 unless twinlog_lock_manager))
+          or absent(last_over_time(twinlog_ready[1h]))
         for: 30s
         labels: {severity: page}
         annotations:
           summary: Transactions are refused. `twinlog status` says what the cluster waits for.
       - alert: TwinlogCredentialsUnconfirmed
-        expr: max(twinlog_credentials_unconfirmed) == 1
+        expr: max by (job) (twinlog_credentials_unconfirmed) == 1
         labels: {severity: page}
         annotations:
           summary: Only the root token works. Revoke what may have come back, and run `twinlog credentials confirm`.
       - alert: TwinlogWaitsForSeats
-        expr: max by (seat) (twinlog_awaited_seat) == 1
+        expr: max by (job, seat) (twinlog_awaited_seat) == 1
         for: 30s
         labels: {severity: page}
         annotations:
@@ -29,8 +36,8 @@ groups:
       - alert: TwinlogReset
         # The second comparison reaches back past an outage in which nothing was scraped.
         expr: >-
-          max(max_over_time(twinlog_epoch[10m])) > min(min_over_time((twinlog_epoch > 0)[10m:]))
-          or max(twinlog_epoch) > (max(max_over_time(twinlog_epoch[15d] offset 10m)) > 0)
+          max by (job) (max_over_time(twinlog_epoch[10m])) > min by (job) (min_over_time((twinlog_epoch > 0)[10m:]))
+          or max by (job) (twinlog_epoch) > (max by (job) (max_over_time(twinlog_epoch[15d] offset 10m)) > 0)
         labels: {severity: page}
         annotations:
           summary: The memory tables were emptied. `twinlog status` gives the time and the cause.
@@ -45,20 +52,20 @@ groups:
         annotations:
           summary: The seats differ in a table, and no majority says which is right. Bring back any absent seat, or run `twinlog verify --trust SEAT`.
       - alert: TwinlogClockUnconfirmed
-        expr: max(twinlog_clock_unconfirmed) == 1
+        expr: max by (job) (twinlog_clock_unconfirmed) == 1
         labels: {severity: ticket}
         annotations:
           summary: Disk rows do not expire. Check the wall clocks, and run `twinlog clock confirm`.
       - alert: TwinlogSeatDown
-        expr: twinlog_seat_up == 0 and on (instance) twinlog_lock_manager == 1
+        expr: twinlog_seat_up == 0 and on (job, instance) twinlog_lock_manager == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Seat {{ $labels.seat }} is not voting in the {{ $labels.log }} group.
       - alert: TwinlogRackHoldsTooManySeats
         expr: >-
-          2 * twinlog_rack_seats{rack!=""} >= on (instance) group_left () (sum by (instance) (twinlog_rack_seats) > 1)
-          and on (instance) twinlog_lock_manager == 1
+          2 * twinlog_rack_seats{rack!=""} >= on (job, instance) group_left () (sum by (job, instance) (twinlog_rack_seats) > 1)
+          and on (job, instance) twinlog_lock_manager == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -75,15 +82,15 @@ groups:
         annotations:
           summary: At the limit, writes that grow memory tables are refused.
       - alert: TwinlogRefusals
-        expr: sum by (code) (rate(twinlog_failures_total{code=~"overloaded|memory_full|timed_out|internal"}[5m])) > 1
+        expr: sum by (job, code) (rate(twinlog_failures_total{code=~"overloaded|memory_full|timed_out|internal"}[5m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Requests fail with {{ $labels.code }}.
       - alert: TwinlogSlowCommits
         expr: >-
-          histogram_quantile(0.99, sum by (le, log) (rate(twinlog_commit_latency_seconds_bucket{log="memory"}[5m]))) > 0.02
-          or histogram_quantile(0.99, sum by (le, log) (rate(twinlog_commit_latency_seconds_bucket{log="disk"}[5m]))) > 0.05
+          histogram_quantile(0.99, sum by (job, le, log) (rate(twinlog_commit_latency_seconds_bucket{log="memory"}[5m]))) > 0.02
+          or histogram_quantile(0.99, sum by (job, le, log) (rate(twinlog_commit_latency_seconds_bucket{log="disk"}[5m]))) > 0.05
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -93,22 +100,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} has under 30 days left. Renew it with `twinlog certs --renew`.
+      # Each site has backups of its own, and only the primary's count.
       - alert: TwinlogBackupOld
-        expr: min(twinlog_backup_age_seconds) > 26 * 3600 < Inf
+        expr: min by (job) (twinlog_backup_age_seconds) > 26 * 3600 < Inf unless on (job) max by (job) (twinlog_primary) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: The newest backup is {{ $value | humanizeDuration }} old.
       - alert: TwinlogBackupNeeded
-        expr: min(twinlog_backup_age_seconds) == Inf
+        expr: min by (job) (twinlog_backup_age_seconds) == Inf unless on (job) max by (job) (twinlog_primary) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: The cluster has had no backup since it was restored. Take one, or start `twinlog backup --follow` in a new folder.
       - alert: TwinlogBackupBehind
         expr: >-
-          min(twinlog_backup_age_seconds{kind="continuous"}) > 60
-          unless min(twinlog_backup_age_seconds{kind="full"}) < min(twinlog_backup_age_seconds{kind="continuous"})
+          min by (job) (twinlog_backup_age_seconds{kind="continuous"}) > 60
+          unless min by (job) (twinlog_backup_age_seconds{kind="full"}) < min by (job) (twinlog_backup_age_seconds{kind="continuous"})
+          unless on (job) max by (job) (twinlog_primary) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -152,3 +152,40 @@ tests:
             exp_annotations:
               summary: The disk of n1 has under a tenth free. `twinlog table list` has the tables' sizes.
       - {alertname: TwinlogDiskNearlyFull, eval_time: 20m, exp_alerts: []}
+  - name: the primary dies beside its standby, and is later taken out of the scraper's settings
+    interval: 1m
+    input_series:
+      - {series: 'up{job="east"}', values: "1x9 0x190 stale"}
+      - {series: 'twinlog_ready{job="east"}', values: "1x9 stale"}
+      - {series: 'twinlog_lock_manager{job="east"}', values: "1x9 stale"}
+      - {series: 'twinlog_ready{job="west"}', values: "1x210"}
+      - {series: 'twinlog_lock_manager{job="west"}', values: "1x210"}
+    alert_rule_test:
+      - {alertname: TwinlogNoLockManager, eval_time: 9m, exp_alerts: []}
+      - alertname: TwinlogNoLockManager
+        eval_time: 12m
+        exp_alerts: &east
+          - exp_labels: {severity: page, job: east}
+            exp_annotations:
+              summary: Transactions are refused. `twinlog status` says what the cluster waits for.
+      - {alertname: TwinlogNoLockManager, eval_time: 190m, exp_alerts: *east}
+      - {alertname: TwinlogNoLockManager, eval_time: 205m, exp_alerts: []}
+  - name: two healthy sites, whose standby has other epochs and the backups of its own last turn
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_epoch{job="east"}', values: "3x30"}
+      - {series: 'twinlog_epoch{job="west"}', values: "10000000000003x30"}
+      - {series: 'twinlog_primary{job="east"}', values: "1x30"}
+      - {series: 'twinlog_primary{job="west"}', values: "0x30"}
+      - {series: 'twinlog_backup_age_seconds{job="east", kind="full"}', values: "300000x30"}
+      - {series: 'twinlog_backup_age_seconds{job="west", kind="full"}', values: "200000x30"}
+      - {series: 'twinlog_backup_age_seconds{job="west", kind="continuous"}', values: "100x30"}
+    alert_rule_test:
+      - {alertname: TwinlogReset, eval_time: 20m, exp_alerts: []}
+      - {alertname: TwinlogBackupBehind, eval_time: 20m, exp_alerts: []}
+      - alertname: TwinlogBackupOld
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: east}
+            exp_annotations:
+              summary: The newest backup is 3d 11h 20m 0s old.

@@ -37,7 +37,7 @@ public record ClusterStatus(
     /** This node's view of one log. The leader is a seat's name. */
     public record Log(@Nullable String leader, long term, long lastIndex, long commitIndex, long appliedIndex) {}
 
-    /** A lag is the number of entries that the seat has yet to apply, behind the seat that is furthest on. The limit of its memory tables is zero if it is not known. */
+    /** A lag is the number of entries that the seat has yet to apply, or for the disk log to flush, behind the seat that is furthest on. The limit of its memory tables is zero if it is not known. */
     public record SeatStatus(
             String name,
             String address,

@@ -12,7 +12,7 @@ public record PeerLead(long disk, long memory) {
     public static PeerLead of(NodeReport theirs, NodeReport own) {
         boolean sameEpoch = theirs.standing().epoch() == own.standing().epoch();
         return new PeerLead(
-                theirs.disk().applied() - own.disk().applied(),
+                theirs.disk().stored() - own.disk().stored(),
                 (sameEpoch ? theirs.memoryApplied() : 0) - own.memoryApplied());
     }
 }

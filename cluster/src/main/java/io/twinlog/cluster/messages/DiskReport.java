@@ -28,6 +28,11 @@ public record DiskReport(
         return new DiskReport(0, 0, Boots.NONE, Position.START, Configuration.UNKNOWN, 0, 0, sightings);
     }
 
+    /** The last entry that it has both flushed and applied. One whose disk is full goes on applying entries in memory. */
+    public long stored() {
+        return Math.min(acknowledged, applied);
+    }
+
     /** While the voters change, a seat's new disk is no help if the outgoing voters still have its old one. */
     public boolean votesFor(String seat) {
         Member disk = new Member(seat, diskId);

@@ -250,22 +250,31 @@ final class StatusView {
                 context.addressOf(seat),
                 Contact.HEARD,
                 diskRole(seat, report),
-                lag(
-                        seat,
-                        node.members.diskGroup(),
-                        report,
-                        reports,
-                        other -> other.disk().applied(),
-                        PeerLead::disk),
+                diskLag(seat, report, reports),
                 memoryRole(report.standing()),
-                lag(
-                        seat,
-                        node.members.memoryGroup(),
-                        report,
-                        reports,
-                        other -> inEpoch(other.standing()) ? other.memoryApplied() : 0,
-                        PeerLead::memory),
+                memoryLag(seat, report, reports),
                 report.tableLimitBytes());
+    }
+
+    /** An operator chooses by it which disk to recover from. A leader whose own disk has stalled is no measure for the others. */
+    private long diskLag(String seat, NodeReport report, Map<String, NodeReport> reports) {
+        RaftGroup group = node.members.diskGroup();
+        NodeReport leader = group == null || group.leaderSeat() == null ? null : reports.get(group.leaderSeat());
+        long behind = furthest(reports, other -> other.disk().applied())
+                - report.disk().stored();
+        boolean hasStalled = !report.standing().diskHealthy()
+                || (leader != null && !leader.standing().diskHealthy());
+        return hasStalled ? behind : lag(seat, group, behind, reports, PeerLead::disk);
+    }
+
+    private long memoryLag(String seat, NodeReport report, Map<String, NodeReport> reports) {
+        ToLongFunction<NodeReport> applied = other -> inEpoch(other.standing()) ? other.memoryApplied() : 0;
+        long behind = furthest(reports, applied) - applied.applyAsLong(report);
+        return lag(seat, node.members.memoryGroup(), behind, reports, PeerLead::memory);
+    }
+
+    private static long furthest(Map<String, NodeReport> reports, ToLongFunction<NodeReport> index) {
+        return reports.values().stream().mapToLong(index).max().orElse(0);
     }
 
     /**
@@ -275,11 +284,9 @@ final class StatusView {
     private long lag(
             String seat,
             @Nullable RaftGroup group,
-            NodeReport report,
+            long behind,
             Map<String, NodeReport> reports,
-            ToLongFunction<NodeReport> applied,
             ToLongFunction<PeerLead> lead) {
-        long behind = reports.values().stream().mapToLong(applied).max().orElse(0) - applied.applyAsLong(report);
         if (group == null) {
             return behind;
         }
