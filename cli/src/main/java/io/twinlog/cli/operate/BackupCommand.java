@@ -4,7 +4,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.Progress;
-import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.admin.BackupSource;
@@ -253,12 +252,7 @@ public final class BackupCommand implements Callable<Integer> {
         state = address + " is checking its tables";
         position(node);
         try {
-            copyBy(
-                    node,
-                    index,
-                    levelOf(node) >= FeatureLevel.RELEASE_0_8
-                            ? BackupSource.BEGIN_AT_LEVEL_7
-                            : BackupSource.BEGIN_AT_LEVEL_6);
+            copyBy(node, index, BackupSource.beginAt(levelOf(node)));
         } catch (TwinlogException refusal) {
             if (!refusal.detail().contains(BackupSource.CANNOT_WRITE)) {
                 throw refusal;

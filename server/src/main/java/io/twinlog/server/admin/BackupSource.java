@@ -14,7 +14,9 @@ import io.twinlog.server.storage.RocksStore;
 import io.twinlog.transactions.admission.ClientConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
@@ -42,6 +44,9 @@ public final class BackupSource implements AdminHandler {
     public static final String BEGIN_AT_LEVEL_6 = PREFIX + "begin-at-level-6";
     /** The same for feature level 7. */
     public static final String BEGIN_AT_LEVEL_7 = PREFIX + "begin-at-level-7";
+
+    public static final String BEGIN_AT_LEVEL_8 = PREFIX + "begin-at-level-8";
+
     /** As {@link #BEGIN}, after a refusal with {@link #CANNOT_WRITE}. The caller makes the checkpoint itself, from the rows. */
     public static final String BEGIN_ROWS = PREFIX + "begin-rows";
 
@@ -55,6 +60,10 @@ public final class BackupSource implements AdminHandler {
     public static final String CANNOT_WRITE =
             "cannot write a checkpoint, so only the command of release 0.7 or later can take a backup";
 
+    /** It must not contain {@link #CANNOT_WRITE}, at which any command asks for the rows. */
+    static final String NEEDS_LATER_COMMAND =
+            "has a disk that takes no writes, so only the command of its own release can take a backup";
+
     private final RocksStore tables;
     private final Supplier<ClusterStatus> status;
     private final Supplier<String> doubt;
@@ -63,6 +72,10 @@ public final class BackupSource implements AdminHandler {
     private final LongSupplier expiryMillis;
     private final IntSupplier featureLevel;
     private @Nullable Backup backup;
+
+    /** The levels that callers know, who have been told to ask for the rows. That request itself names none. */
+    private final Map<ClientConnection, Integer> offeredRows = new HashMap<>();
+
     private @Nullable CompletionStage<String> watchedInterruption;
 
     /** The backup that the store is working for. That work cannot be broken off, so a later backup waits for its end. */
@@ -110,6 +123,13 @@ public final class BackupSource implements AdminHandler {
         this.status = status;
     }
 
+    /** The latest way to begin that a node at this level knows. */
+    public static String beginAt(int level) {
+        return level >= FeatureLevel.RELEASE_0_9
+                ? BEGIN_AT_LEVEL_8
+                : level == FeatureLevel.RELEASE_0_8 ? BEGIN_AT_LEVEL_7 : BEGIN_AT_LEVEL_6;
+    }
+
     @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin admin) {
         Input argument = Json.parse(admin.argument());
@@ -118,7 +138,7 @@ public final class BackupSource implements AdminHandler {
                 endIfStuck(connection);
                 tellPosition(connection, sequence);
             }
-            case BEGIN, BEGIN_AND_REDACT, BEGIN_AT_LEVEL_6, BEGIN_AT_LEVEL_7, BEGIN_ROWS ->
+            case BEGIN, BEGIN_AND_REDACT, BEGIN_AT_LEVEL_6, BEGIN_AT_LEVEL_7, BEGIN_AT_LEVEL_8, BEGIN_ROWS ->
                 begin(connection, sequence, argument.integer(0, Long.MAX_VALUE), admin.action());
             case READ -> read(connection, sequence, (int) argument.integer(0, Integer.MAX_VALUE));
             default -> throw ErrorCode.BAD_REQUEST.failure("there is no action " + Failure.quote(admin.action()));
@@ -130,9 +150,14 @@ public final class BackupSource implements AdminHandler {
      * told no level that it lacks, and the checkpoint carries the true one.
      */
     int highestLevelFor(ClientConnection connection) {
-        return switch (backup != null && backup.owner.equals(connection) ? backup.action : "") {
+        return levelOfCaller(backup != null && backup.owner.equals(connection) ? backup.action : "");
+    }
+
+    private static int levelOfCaller(String action) {
+        return switch (action) {
             case BEGIN_AND_REDACT -> FeatureLevel.RELEASE_0_6;
             case BEGIN_AT_LEVEL_6 -> FeatureLevel.RELEASE_0_7;
+            case BEGIN_AT_LEVEL_7 -> FeatureLevel.RELEASE_0_8;
             default -> FeatureLevel.HIGHEST;
         };
     }
@@ -194,7 +219,8 @@ public final class BackupSource implements AdminHandler {
         if (action.equals(BEGIN_ROWS)) {
             freezeRows(begun);
         } else if (readyButForWrites.getAsBoolean()) {
-            end(CANNOT_WRITE);
+            offeredRows.put(connection, levelOfCaller(action));
+            end(mayHaveRows(connection) ? CANNOT_WRITE : NEEDS_LATER_COMMAND);
         } else {
             endWhenTheStoreFails();
             if (inStore == null) {
@@ -203,8 +229,15 @@ public final class BackupSource implements AdminHandler {
         }
     }
 
+    /** The caller writes the tables anew, and would leave out whatever its release does not know. */
+    private boolean mayHaveRows(ClientConnection connection) {
+        return featureLevel.getAsInt() <= offeredRows.getOrDefault(connection, 0);
+    }
+
     private void freezeRows(Backup begun) {
-        if (!readyButForWrites.getAsBoolean() || status.get().disk().appliedIndex() < begun.index) {
+        if (!mayHaveRows(begun.owner)) {
+            end(NEEDS_LATER_COMMAND);
+        } else if (!readyButForWrites.getAsBoolean() || status.get().disk().appliedIndex() < begun.index) {
             end(BEHIND);
         } else if (!endIfInDoubt()) {
             tables.rowsForBackup(expiryMillis.getAsLong(), rows -> lend(rows, begun));
@@ -332,6 +365,7 @@ public final class BackupSource implements AdminHandler {
 
     @Override
     public void onClosed(ClientConnection connection) {
+        offeredRows.remove(connection);
         if (backup != null && backup.owner.equals(connection)) {
             backup.unanswered.clear();
             end("lost the connection");

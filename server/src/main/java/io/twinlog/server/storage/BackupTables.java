@@ -151,6 +151,19 @@ final class BackupTables {
         unmergedBytes = 0;
     }
 
+    /** See {@link StoredState#mendCountOfBatches}. */
+    void mendCountOfBatches() throws IOException {
+        Optional<byte[]> applied =
+                copy.get(List.of(RestoreMark.appliedKey()), Long.MAX_VALUE).getFirst();
+        WriteBatch mended = new WriteBatch();
+        if (applied.isPresent() && state.mendCountOfBatches(RestoreMark.appliedIndex(applied.get()), mended)) {
+            // An earlier release restores the same backup unmended, and such folders must not found one cluster with
+            // these.
+            header().ifPresent(header -> mended.put(RestoreMark.headerKey(), RestoreMark.headerOfChanged(header, 1)));
+            copy.write(List.of(mended), true);
+        }
+    }
+
     /** The times of the old cluster's backups would keep the new one's alerts quiet. */
     void forgetBackups() throws IOException {
         WriteBatch forgotten = new WriteBatch();

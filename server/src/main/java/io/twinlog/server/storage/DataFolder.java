@@ -1,5 +1,6 @@
 package io.twinlog.server.storage;
 
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Failure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -26,7 +27,8 @@ public final class DataFolder implements AutoCloseable {
     private static final String FORMAT_FILE = FORMAT_PREFIX + 1;
     private static final String REDO_LOG_FILE = FORMAT_FILE + "-redo";
     private static final String FAMILIES_FILE = FORMAT_FILE + "-families";
-    private static final Set<String> KNOWN_FORMATS = Set.of(FORMAT_FILE, REDO_LOG_FILE, FAMILIES_FILE);
+    private static final String LEVEL_8_FILE = FORMAT_FILE + "-level-8";
+    private static final Set<String> KNOWN_FORMATS = Set.of(FORMAT_FILE, REDO_LOG_FILE, FAMILIES_FILE, LEVEL_8_FILE);
     private static final String SEAT_FILE = "seat";
     private static final String RESTORING_FILE = "restoring";
 
@@ -106,6 +108,16 @@ public final class DataFolder implements AutoCloseable {
     /** Makes release 0.7 refuse the folder. It knows neither two {@link ColumnFamilies} nor {@link LargeValues}, and would take them for damage. */
     static void markFamilies(Path path) throws IOException {
         mark(path, FAMILIES_FILE);
+    }
+
+    /** Makes every release that lacks the level refuse the folder, before it opens a store and takes that for damaged. */
+    void markLevel(int level) throws IOException {
+        if (level >= FeatureLevel.RELEASE_0_8) {
+            markFamilies(path);
+        }
+        if (level >= FeatureLevel.RELEASE_0_9) {
+            mark(path, LEVEL_8_FILE);
+        }
     }
 
     static boolean hasFamiliesMark(Path path) throws IOException {

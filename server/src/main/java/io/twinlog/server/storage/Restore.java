@@ -53,6 +53,7 @@ public final class Restore {
         tables.clean();
         CheckpointWriter files = new CheckpointWriter(tables.newScratch());
         int level = BackupFile.read(source.fullBackup(), files, progress);
+        folder.markLevel(level);
         Path copy = files.finish();
         Files.deleteIfExists(copy.resolve(BackupPosition.FILE));
         tables.replaceWithCopy(copy);
@@ -64,6 +65,7 @@ public final class Restore {
                         + " and the commits up to this point may be of different histories. Restore it by itself,"
                         + " or take it out of the folder");
             }
+            new BackupTables(restored).mendCountOfBatches();
             PairedTables paired = new PairedTables(new RedoneRows(restored));
             lastEpoch = new BackupTables(restored).redo(source);
             paired.check(epochAbove);

@@ -205,7 +205,7 @@ class BackupSourceTest implements ClientConnection {
     @Test
     void theCommandOfTheLastReleaseIsToldALevelThatItCanRead(@TempDir Path data)
             throws IOException, InterruptedException {
-        level = FeatureLevel.RELEASE_0_8;
+        level = FeatureLevel.HIGHEST;
         try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
             BackupSource source = sourceOf(tables);
             assertThat(source.highestLevelFor(this)).isEqualTo(level);
@@ -217,7 +217,30 @@ class BackupSourceTest implements ClientConnection {
             assertThat(source.highestLevelFor(this)).isEqualTo(FeatureLevel.RELEASE_0_7);
             source.handle(this, 3, new Command.Admin(BackupSource.BEGIN_AT_LEVEL_7, "10"));
             assertThat(nextReply()).isInstanceOf(Reply.Done.class);
+            assertThat(source.highestLevelFor(this)).isEqualTo(FeatureLevel.RELEASE_0_8);
+            source.handle(this, 4, new Command.Admin(BackupSource.beginAt(level), "10"));
+            assertThat(nextReply()).isInstanceOf(Reply.Done.class);
             assertThat(source.highestLevelFor(this)).isEqualTo(level);
+        }
+    }
+
+    @Test
+    void onlyACommandThatKnowsTheClustersLevelGetsTheRowsOfAFullDisk(@TempDir Path data)
+            throws IOException, InterruptedException {
+        ready = false;
+        isFull = true;
+        try (RocksStore tables = new RocksStore(data, StoreKind.TABLES, 16 << 20, loop::add, (_, _, _) -> {})) {
+            BackupSource source = sourceOf(tables);
+            for (level = FeatureLevel.LOWEST_LIVE; level <= FeatureLevel.HIGHEST; level++) {
+                for (int known = FeatureLevel.LOWEST_LIVE; known <= FeatureLevel.HIGHEST; known++) {
+                    source.handle(this, 1, new Command.Admin(BackupSource.beginAt(known), "10"));
+                    assertThat(((Reply.Failed) nextReply()).message())
+                            .endsWith(known >= level ? BackupSource.CANNOT_WRITE : BackupSource.NEEDS_LATER_COMMAND);
+                    source.handle(this, 2, new Command.Admin(BackupSource.BEGIN_ROWS, "10"));
+                    assertThat(nextReply()).isInstanceOf(known >= level ? Reply.Done.class : Reply.Failed.class);
+                    source.onClosed(this);
+                }
+            }
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.twinlog.client.TableBuilder;
+import io.twinlog.cluster.disklog.RestoreMark;
+import io.twinlog.cluster.messages.RaftCodec;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
@@ -20,6 +22,7 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
+import io.twinlog.raft.Position;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.DiskCommand;
@@ -74,7 +77,10 @@ class BackupTablesTest {
 
     private Path backUp(long room, Path data) throws IOException {
         makeHistory("unsettled", DROP);
+        return backUpEffects(room, data);
+    }
 
+    private Path backUpEffects(long room, Path data) throws IOException {
         StoreFolder folder = new StoreFolder(data.resolve("node"), StoreKind.TABLES, MEMORY_BYTES);
         folder.clean();
         Path checkpoint = folder.newScratch();
@@ -104,6 +110,28 @@ class BackupTablesTest {
                     .containsExactly(
                             DiskKeys.row(users.id(), key("settled")), DiskKeys.row(users.id(), key("unsettled")));
         }
+    }
+
+    /** Release 0.7's command wrote the head anew, without the count of commits that had shared an entry. */
+    @Test
+    void aRestoreMendsTablesWhoseCommitsAreAheadOfTheirLog(@TempDir Path data) throws IOException {
+        makeHistory("unsettled", DROP);
+        long lastEntry = 2;
+        ByteSink applied = new ByteSink();
+        RaftCodec.write(new Position(lastEntry, 1), applied);
+        effects.put(RestoreMark.appliedKey(), applied.writeVarLong(0).toByteArray());
+        Path backup = backUpEffects(Long.MAX_VALUE, data);
+
+        Restore.from(() -> backup, data.resolve("restored"), 0, _ -> {});
+
+        try (Database restored = new StoreFolder(data.resolve("restored"), StoreKind.TABLES, MEMORY_BYTES).open()) {
+            byte[] from = {StoreKeys.ENGINE};
+            state.load(restored.scan(from, new byte[] {StoreKeys.ENGINE + 1}, 99, 1 << 20, null)
+                    .rows());
+        }
+        assertThat(state.diskIndexOf(lastEntry))
+                .isEqualTo(state.settledThrough())
+                .isGreaterThan(lastEntry);
     }
 
     @Test

@@ -100,6 +100,9 @@ class RestoreTest {
         BackupFile.write(
                 newest, FeatureLevel.HIGHEST, number -> number < parts.size() ? parts.get(number) : new byte[0]);
         assertRestoresAt(FeatureLevel.HIGHEST, newest);
+        assertThat(DataFolder.contents(data))
+                .as("the marks that earlier releases refuse")
+                .contains("twinlog-format-1-families", "twinlog-format-1-level-8");
     }
 
     private void assertRestoresAt(int level, Path file) throws IOException {

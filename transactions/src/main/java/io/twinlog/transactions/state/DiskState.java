@@ -400,6 +400,16 @@ public final class DiskState implements DiskMachine {
         written(index);
     }
 
+    /** Returns false, and does nothing, unless the next commit would get the disk index of a settled one. */
+    boolean mendCountOfBatches(long lastEntry, WriteBatch effects) {
+        if (settledThrough <= diskIndexOf(lastEntry)) {
+            return false;
+        }
+        batchedBeyond = settledThrough - lastEntry;
+        writeHead(effects);
+        return true;
+    }
+
     @Override
     public void beginEra(long index, long number, WriteBatch effects) {
         Schema before = schema.get();

@@ -74,6 +74,11 @@ public final class StoredState {
         }
     }
 
+    /** Release 0.7's command left that count out of what it made from a later release's rows. Returns whether it had to be mended. */
+    public boolean mendCountOfBatches(long lastEntry, WriteBatch effects) {
+        return loaded().mendCountOfBatches(lastEntry, effects);
+    }
+
     /** The end of the change log, if there is one. */
     public Optional<ChangePosition> changeLogHead() {
         return Optional.of(loaded().changeLog()).filter(ChangeLog::hasBegun).map(ChangeLog::head);
