@@ -96,7 +96,7 @@ public final class Policies {
                 return CompletableFuture.failedFuture(TwinlogException.of(
                         ErrorCode.NO_SUCH_TABLE,
                         table
-                                + " was dropped. Restore it, or allow every topic to everybody with: twinlog brokers init --tables "
+                                + " was dropped. Restore it, or allow every topic to everybody with: twinlog brokers init --allow-every-topic --tables "
                                 + tables));
             }
             return createEmpty(db)
@@ -212,6 +212,19 @@ public final class Policies {
 
     public boolean confineAll(Transaction tx) {
         return read(tx.get(table, key(Subject.ALL))).confines();
+    }
+
+    /** Whether neither its own policy nor that of all keeps it from any topic that is not denied. */
+    public boolean isOpenTo(Transaction tx, Subject subject) {
+        return !confineAll(tx) && !read(tx.get(table, key(subject))).confines();
+    }
+
+    /** If the subject would have every topic, gives it just these. Nobody else loses any. */
+    public void confineIfOpen(Transaction tx, Subject subject, List<String> topics) {
+        if (isOpenTo(tx, subject)) {
+            String list = String.join(",", topics);
+            tx.upsert(table, key(subject).and(TopicList.PUBLISH.column, list).and(TopicList.SUBSCRIBE.column, list));
+        }
     }
 
     private static Columns key(Subject subject) {

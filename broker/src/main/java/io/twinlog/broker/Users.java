@@ -95,9 +95,10 @@ public final class Users {
                 .build();
         return db.tables()
                 .createAsync(definition)
-                .thenCompose(created -> db.tables()
-                        .changeAsync(
-                                table, TableChange.NONE.add(CLIENT_IDS, STRING).add(TENANT, STRING))
+                .thenCompose(created -> BrokerTables.addColumns(
+                                db,
+                                table,
+                                TableChange.NONE.add(CLIENT_IDS, STRING).add(TENANT, STRING))
                         .thenApply(added -> true)
                         .exceptionallyCompose(error -> Rows.is(error, ErrorCode.FORBIDDEN)
                                 ? CompletableFuture.completedFuture(false)

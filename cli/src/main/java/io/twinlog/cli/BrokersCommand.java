@@ -25,9 +25,16 @@ final class BrokersCommand {
             description =
                     "Make or upgrade the tables that brokers share. A broker does that itself if its credential allows it.")
     static final class Init extends BrokerCommand {
+        @Option(
+                names = "--allow-every-topic",
+                description =
+                        "If the table of permissions was dropped, make an empty one, with which every user has every topic.")
+        boolean allowsEveryTopic;
+
         @Override
         int run(Twinlog db) {
-            BrokerTables.create(db, tables).join();
+            (allowsEveryTopic ? BrokerTables.create(db, tables) : BrokerTables.createKeepingPolicies(db, tables))
+                    .join();
             return report(
                     Json.object(json -> json.writeStringField("tables", tables)),
                     "the tables " + tables + "_* are ready");

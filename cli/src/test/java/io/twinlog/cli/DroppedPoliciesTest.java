@@ -16,12 +16,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DroppedPoliciesTest {
     @Test
-    void onlyBrokersInitReplacesDroppedRulesWithNone(@TempDir Path folder) throws Exception {
+    void onlyAnExplicitOrderReplacesDroppedRulesWithNone(@TempDir Path folder) throws Exception {
         try (LocalCluster cluster = LocalCluster.up(folder, 1)) {
             assertThat(run(cluster, "permissions allow own/# --user ada")).startsWith("0");
             assertThat(run(cluster, "table drop mqtt_policies")).startsWith("0");
 
             for (String command : List.of(
+                    "brokers init",
                     "limits remove --user bob",
                     "limits set 1 --user bob",
                     "permissions deny a --all",
@@ -36,7 +37,7 @@ class DroppedPoliciesTest {
                 assertThatThrownBy(() -> broker.owner("pump").join()).hasMessageContaining("mqtt_policies was dropped");
             }
 
-            assertThat(run(cluster, "brokers init")).startsWith("0");
+            assertThat(run(cluster, "brokers init --allow-every-topic")).startsWith("0");
             assertThat(run(cluster, "limits set 1 --user bob")).startsWith("0");
         }
     }

@@ -227,7 +227,11 @@ class ManagementTest {
         acme.send("POST", "/v1/permissions", own).ok();
         command(0, "acme", "limits set 2 --user acme-p");
 
-        assertThat(acme.get("/v1/permissions").ok().findValuesAsText("subject")).containsExactly("user:acme-p");
+        assertThat(acme.get("/v1/permissions").ok().findValuesAsText("subject"))
+                .contains("user:acme-p")
+                .isSubsetOf(acme.get("/v1/users").ok().findValuesAsText("name").stream()
+                        .map(name -> "user:" + name)
+                        .toList());
         assertThat(acme.get("/v1/limits").ok().findValuesAsText("subject")).containsExactly("user:acme-p");
         assertThat(acme.get("/v1/tenants").ok().findValuesAsText("tenant")).containsExactly("acme");
         assertThat(command(0, "viewer", "permissions check acme/acme-p/x --user acme-p --json"))

@@ -125,9 +125,12 @@ final class KeyedWork {
         return record.note(asking.patiently(), ON_DISK, content);
     }
 
-    /** A {@link Failure} comes from this process, which could not read the request. That leaves its key free. */
+    /** A {@link Failure} comes from this process. If that could not read the request, the key is left free. */
     private CompletableFuture<?> noteFailure(Throwable thrown) {
         Throwable cause = TwinlogException.unwrap(thrown);
+        if (cause instanceof Failure own && own.code() != ErrorCode.BAD_REQUEST) {
+            cause = TwinlogException.of(own.code(), String.valueOf(own.getMessage()));
+        }
         if (cause instanceof TwinlogException error && Asking.isFinal(error)) {
             return note(record.refusal(error));
         }

@@ -49,7 +49,12 @@ public final class DeviceOperations {
      * @param device the one that was listed with the ID
      * @param recorded false if none was, and the caller is confined: the ID may be another tenant's
      */
-    public record Kicked(@Nullable Connected device, boolean recorded) {}
+    public record Kicked(@Nullable Connected device, boolean recorded) implements Operation.MayMiss {
+        @Override
+        public String whyMissed() {
+            return recorded ? "" : "the tenant has no such device";
+        }
+    }
 
     public static final Operation<Page> LIST = Endpoint.of("list devices", "GET /v1/devices")
             .query("user", "tenant", "broker", "prefix")

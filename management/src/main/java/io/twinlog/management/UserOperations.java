@@ -147,6 +147,7 @@ public final class UserOperations {
                         allowance.requireName(name);
                         profile.requireWithin(allowance, List.of(), List.of());
                         requireNoInheritance(scope, tx, name, allowance);
+                        scope.policies().confineIfOpen(tx, Subject.user(name), allowance.topics());
                     });
                     if (tx.getForUpdate(table, with("name", name)).isPresent()) {
                         throw ErrorCode.ROW_EXISTS.failure(
@@ -160,17 +161,32 @@ public final class UserOperations {
 
     /** Permissions outlast their user, which may have been another tenant's. */
     private static void requireNoInheritance(Scope scope, Transaction tx, String name, Allowance allowance) {
-        boolean inherits = tx
+        if (!topicsOf(scope, tx, name).stream().allMatch(allowance::covers)) {
+            throw ErrorCode.ROW_EXISTS.failure("the name " + Failure.quote(name)
+                    + " is taken, since it has permissions beyond the tenant's topics");
+        }
+    }
+
+    /** Those that are allowed to it by name. */
+    private static List<String> topicsOf(Scope scope, Transaction tx, String name) {
+        return tx
                 .get(
                         scope.policies().table(),
                         with("subject", Subject.user(name).key()))
                 .stream()
                 .flatMap(policy ->
                         Stream.of(TopicList.PUBLISH, TopicList.SUBSCRIBE).flatMap(list -> list.in(policy).stream()))
-                .anyMatch(topic -> !allowance.covers(topic));
-        if (inherits) {
-            throw ErrorCode.ROW_EXISTS.failure("the name " + Failure.quote(name)
-                    + " is taken, since it has permissions beyond the tenant's topics");
+                .toList();
+    }
+
+    /** Whoever sets a user's password, or enables it, can have all that it has. So a tenant must be able to give all of that. */
+    private static void requireAllIsWithin(Scope scope, Transaction tx, User user, Allowance allowance) {
+        allowance.requireRoles(user.roles);
+        allowance.requireClientIds(user.clientIds);
+        allowance.requireTopics(topicsOf(scope, tx, user.name));
+        if (!allowance.covers("#") && scope.policies().isOpenTo(tx, Subject.user(user.name))) {
+            throw scope.forbidden(
+                    "a user that has every topic, as all do until an operator gives the first permission");
         }
     }
 
@@ -192,8 +208,12 @@ public final class UserOperations {
         String table = onlySwitches ? scope.users().table() : upToDateTable(scope);
         return Done.at(withUser(scope, (tx, row) -> {
             User former = User.of(row);
-            Allowance.of(scope, tx)
-                    .ifPresent(allowance -> profile.requireWithin(allowance, former.roles, former.clientIds));
+            Allowance.of(scope, tx).ifPresent(allowance -> {
+                profile.requireWithin(allowance, former.roles, former.clientIds);
+                if (!former.enabled && scope.arguments().optional("enabled", Input::bool, false)) {
+                    requireAllIsWithin(scope, tx, former, allowance);
+                }
+            });
             tx.update(table, row.key().and(profile.columns));
         }));
     }
@@ -206,6 +226,7 @@ public final class UserOperations {
         Rows.items(read(scope), "keyHash").forEach(hash -> isSame.put(hash, password.mayKeep(hash)));
         String fresh = password.newHash();
         Version version = withUser(scope, (tx, row) -> {
+            Allowance.of(scope, tx).ifPresent(allowance -> requireAllIsWithin(scope, tx, User.of(row), allowance));
             List<String> old = Rows.items(row, "keyHash");
             // A hash that stays as it is costs the connected devices no second check.
             List<String> same = old.stream()

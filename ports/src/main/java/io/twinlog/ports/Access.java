@@ -46,6 +46,11 @@ public interface Access {
     /** Checks a command that has no program. */
     void check(Command command);
 
+    /** Whether a node uses it for a credential that is confined to a tenant. Its work then tells of other tenants' rows. */
+    default boolean actsForATenant() {
+        return false;
+    }
+
     default Caps caps() {
         return Caps.NONE;
     }

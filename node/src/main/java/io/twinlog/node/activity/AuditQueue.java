@@ -7,6 +7,7 @@ import io.twinlog.transactions.state.AuditWords;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,11 @@ public final class AuditQueue {
 
     private static final int MOST_WAITING = 1000;
     private static final int MOST_WAITING_CHARS = 2 << 20;
+
+    /** While the common room is full, each credential still has this much, until the room is taken twice over. */
+    private static final int OWN_NOTES = 16;
+
+    private static final int OWN_CHARS = 32 << 10;
     private static final int BATCH_NOTES = 300;
     private static final int BATCH_CHARS = 256 << 10;
 
@@ -61,13 +67,29 @@ public final class AuditQueue {
         }
     }
 
+    /** What waits, of one credential or of all. */
+    private static final class Backlog {
+        int notes;
+        int chars;
+
+        void add(AuditNote note, int sign) {
+            notes += sign;
+            chars += sign * note.target().length();
+        }
+
+        boolean isBelow(int mostNotes, int mostChars) {
+            return notes < mostNotes && chars < mostChars;
+        }
+    }
+
     private final class Line {
+        private final Backlog ofAll = new Backlog();
+        private final Map<String, Backlog> byCredential = new HashMap<>();
         private final ArrayDeque<AuditNote> notes = new ArrayDeque<>();
         private final Map<String, Ration> rations = new LinkedHashMap<>();
         private final int size;
         private final long periodNanos;
         private final AuditWords ofCount;
-        private int chars;
 
         /** @param period in which a ration grows by one */
         Line(int size, Duration period, String actionOfCount) {
@@ -76,16 +98,38 @@ public final class AuditQueue {
             this.ofCount = new AuditWords(actionOfCount, "");
         }
 
+        boolean hasRoomFor(String credential) {
+            Backlog own = byCredential.get(credential);
+            return ofAll.isBelow(MOST_WAITING, MOST_WAITING_CHARS)
+                    || (ofAll.isBelow(2 * MOST_WAITING, 2 * MOST_WAITING_CHARS)
+                            && (own == null || own.isBelow(OWN_NOTES, OWN_CHARS)));
+        }
+
+        void list(AuditNote note) {
+            notes.add(note);
+            ofAll.add(note, 1);
+            byCredential.computeIfAbsent(note.credential(), _ -> new Backlog()).add(note, 1);
+            dueAtNanos = Long.MIN_VALUE;
+        }
+
+        private AuditNote unlistFirst() {
+            AuditNote note = notes.remove();
+            ofAll.add(note, -1);
+            byCredential.computeIfPresent(note.credential(), (_, own) -> {
+                own.add(note, -1);
+                return own.notes == 0 ? null : own;
+            });
+            return note;
+        }
+
         void add(String credential, String address, AuditWords words, String refusal) {
             long now = clock.nowNanos();
             boolean hasPlace = rations.size() < MOST_CREDENTIALS || rations.containsKey(credential);
             Ration ration = rations.computeIfAbsent(hasPlace ? credential : OTHERS, _ -> new Ration(now));
             long spentNanos = Math.max(0, ration.wholeAtNanos - now);
-            if (spentNanos <= (size - 1) * periodNanos && notes.size() < MOST_WAITING && chars < MOST_WAITING_CHARS) {
+            if (spentNanos <= (size - 1) * periodNanos && hasRoomFor(credential)) {
                 ration.wholeAtNanos = now + spentNanos + periodNanos;
-                notes.add(note(credential, address, words, refusal, 1));
-                chars += notes.getLast().target().length();
-                dueAtNanos = Long.MIN_VALUE;
+                list(note(credential, address, words, refusal, 1));
             } else if (ration.unlisted++ == 0) {
                 ration.countAtNanos = now + COUNT_NANOS;
                 dueAtNanos = Math.min(dueAtNanos, ration.countAtNanos);
@@ -95,8 +139,7 @@ public final class AuditQueue {
         /** Returns when it next has something. */
         long moveTo(Batch taken, long now) {
             while (taken.hasRoom() && !notes.isEmpty()) {
-                chars -= notes.getFirst().target().length();
-                taken.add(notes.remove());
+                taken.add(unlistFirst());
             }
             long due = notes.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
             for (Map.Entry<String, Ration> entry : rations.entrySet()) {
@@ -133,20 +176,30 @@ public final class AuditQueue {
         refusals.add(credential, address, words, why);
     }
 
+    /** Whoever can refuse a change asks this first. */
+    public synchronized boolean hasRoomForChangeBy(String credential) {
+        return changes.hasRoomFor(credential);
+    }
+
     /**
-     * For what this node has done or refused. A change has no ration, since each took a commit.
+     * For a change that this node has made, or may have made, for somebody who is no administrator. It has no ration.
      *
-     * @param refusal empty for an action that was allowed
+     * @param hadRoom whether {@link #hasRoomForChangeBy} has let it run. It is then listed, whatever has come since
      */
-    public synchronized void add(Origin origin, boolean isAdmin, AuditWords words, String refusal) {
-        (!refusal.isEmpty() ? refusals : isAdmin ? orders : changes)
-                .add(origin.credential(), origin.address(), words, refusal);
+    public synchronized void addChange(Origin origin, AuditWords words, String doubt, boolean hadRoom) {
+        if (hadRoom) {
+            changes.list(note(origin.credential(), origin.address(), words, doubt, 1));
+        } else {
+            changes.add(origin.credential(), origin.address(), words, doubt);
+        }
     }
 
     /** For what a caller says that it has done. That costs it nothing, and is kept for good. */
     public synchronized void addStated(Origin origin, boolean isAdmin, AuditWords words, String refusal) {
-        if (isAdmin || !refusal.isEmpty()) {
-            add(origin, isAdmin, words, refusal);
+        if (isAdmin) {
+            addAction(origin.credential(), origin.address(), words, refusal);
+        } else if (!refusal.isEmpty()) {
+            addRefusal(origin.credential(), origin.address(), words, refusal);
         } else {
             AuditWords brief = new AuditWords(words.action(), AuditNote.cut(words.target()));
             statements.add(origin.credential(), origin.address(), brief, "");

@@ -21,6 +21,7 @@ public record Sample(
         out.writeLong(Double.doubleToLongBits(weight)).writeVarLong(work);
         out.writeBoolean(isFirst).writeBoolean(waitedForLock);
         out.writeString(origin.credential()).writeString(origin.address()).writeVarLong(origin.connection());
+        out.writeBoolean(origin.isForATenant());
         out.writeString(outline.program())
                 .writeList(
                         outline.uses(),
@@ -36,7 +37,7 @@ public record Sample(
                 in.readVarLong(),
                 in.readBoolean(),
                 in.readBoolean(),
-                new Origin(in.readString(), in.readString(), in.readVarLong()),
+                new Origin(in.readString(), in.readString(), in.readVarLong(), in.readBoolean()),
                 new RunOutline(
                         in.readString(),
                         in.readList(from -> new RunOutline.Use(

@@ -90,8 +90,13 @@ public final class LeaseCalls {
         }
         AuditQueue audit = context.workers().getFirst().place().activity.audit;
         AuditWords words = new AuditWords("end lease", end.lease() + " of " + lease.principal());
-        return caller.andThen(reply -> audit.add(
-                asker.origin(), asker.isAdmin(), words, reply instanceof Reply.Failed failed ? failed.message() : ""));
+        return caller.andThen(reply -> {
+            if (reply instanceof Reply.Failed failed) {
+                audit.addRefusal(asker.principal(), asker.origin().address(), words, failed.message());
+            } else {
+                audit.addAction(asker.principal(), asker.origin().address(), words, "");
+            }
+        });
     }
 
     /** Every client renews all the time, so the usual renewal needs no safepoint. */

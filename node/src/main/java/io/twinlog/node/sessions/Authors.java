@@ -2,8 +2,11 @@ package io.twinlog.node.sessions;
 
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.transactions.execute.CredentialHolders;
 import io.twinlog.transactions.execute.LockingWorkspace;
@@ -17,7 +20,10 @@ import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.Writes;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Says who makes a disk commit, and notes what it does to the schema or the credentials. */
 final class Authors {
@@ -31,8 +37,12 @@ final class Authors {
             return Author.UNKNOWN;
         }
         LoopLink caller = call.session.link();
-        if (call.isOwn() || call.operation instanceof SiteOperations) {
+        if (call.operation instanceof SiteOperations) {
             return new Author(caller.principal(), run.notes());
+        } else if (call.isOwn()) {
+            List<AuditNote> notes = new ArrayList<>(run.notes());
+            notes.addAll(ofCredentials(call, writes, memory));
+            return new Author(caller.principal(), notes);
         } else if (run.schemaChange() != null) {
             return new Author(
                     caller.principal(),
@@ -40,39 +50,67 @@ final class Authors {
                             call.session,
                             AuditWords.of(call.encoded.decode(null).command()))));
         }
-        Table credentials =
-                caller.isAdmin() ? memory.schema().find(CredentialChanges.TABLE).orElse(null) : null;
-        if (credentials == null) {
-            return new Author(caller.principal(), List.of());
-        }
-        int holders = memory.schema()
-                .find(CredentialHolders.TABLE.name())
-                .map(Table::id)
-                .orElse(-1);
-        List<AuditNote> notes = new ArrayList<>(0);
-        long chars = 0;
-        for (Writes write = new Writes(new ByteSource(writes)); write.next(); ) {
-            if (write.tableId() == credentials.id()) {
-                AuditWords words = AuditWords.ofCredential(write.key(), write.value());
-                chars += words.target().length();
-                String target = chars <= WHOLE_CHARS ? words.target() : AuditNote.cut(words.target());
-                notes.add(note(call.session, new AuditWords(words.action(), target)));
+        return new Author(caller.principal(), caller.isAdmin() ? ofCredentials(call, writes, memory) : List.of());
+    }
+
+    /** The store's own work writes a credential only when its time is up. */
+    private static List<AuditNote> ofCredentials(Call call, byte[] writes, MemoryState memory) {
+        int credentials = idOf(CredentialChanges.TABLE, memory);
+        int holders = call.isOwn() ? -1 : idOf(CredentialHolders.TABLE.name(), memory);
+        List<AuditWords> all = new ArrayList<>(0);
+        Set<String> replaced = new LinkedHashSet<>();
+        for (Writes write = new Writes(new ByteSource(writes)); credentials >= 0 && write.next(); ) {
+            if (write.tableId() == credentials) {
+                all.add(AuditWords.ofCredential(write.key(), write.value()));
+                AuditWords.withTokenReplaced(write).ifPresent(replaced::add);
             } else if (write.tableId() == holders) {
                 String action = write.valueLength() == Writes.NONE ? "forget node" : "add holder of credentials";
-                notes.add(note(call.session, new AuditWords(action, ValueText.of(Keys.decode(write.key())))));
+                all.add(new AuditWords(action, ValueText.of(Keys.decode(write.key()))));
             }
         }
-        return new Author(caller.principal(), notes);
+        all.stream()
+                .filter(words -> words.action().equals(AuditWords.KEEPS_TOKEN))
+                .forEach(words -> replaced.remove(words.target()));
+        replaced.forEach(name -> all.add(new AuditWords(AuditWords.RETIRES_TOKEN, name)));
+        List<AuditNote> notes = new ArrayList<>(all.size());
+        long chars = 0;
+        for (AuditWords words : all) {
+            chars += words.target().length();
+            String target = chars <= WHOLE_CHARS ? words.target() : AuditNote.cut(words.target());
+            notes.add(note(call.session, new AuditWords(words.action(), target)));
+        }
+        return notes;
+    }
+
+    private static int idOf(String table, MemoryState memory) {
+        return memory.schema().find(table).map(Table::id).orElse(-1);
     }
 
     /** For a call that lacked a right, or a change of the schema that failed. */
     static void noteRefusal(Call call, Failure failure) {
+        Command command =
+                call.encoded.hasProgram() ? null : call.encoded.decode(null).command();
+        WorkerGroup place = call.session.worker.place;
+        if (failure.code() == ErrorCode.FORBIDDEN && asksForWhatExists(command, place.schema())) {
+            return;
+        }
         Origin origin = call.session.traffic.origin;
-        AuditWords words = call.encoded.hasProgram()
-                ? AuditWords.TRANSACTION
-                : AuditWords.of(call.encoded.decode(null).command());
-        call.session.worker.place.activity.audit.addRefusal(
+        AuditWords words = command == null ? AuditWords.TRANSACTION : AuditWords.of(command);
+        place.activity.audit.addRefusal(
                 origin.credential(), origin.address(), words, String.valueOf(failure.getMessage()));
+    }
+
+    /** That could change nothing. Programs do it at each start, and their clients take the refusal for success. */
+    private static boolean asksForWhatExists(@Nullable Command command, Schema schema) {
+        return switch (command) {
+            case Command.CreateTable create ->
+                schema.find(create.definition().name()).isPresent();
+            case Command.CreateIndex create ->
+                schema.find(create.table()).stream()
+                        .flatMap(table -> table.indexes().stream())
+                        .anyMatch(index -> index.definition().equals(create.definition()));
+            case null, default -> false;
+        };
     }
 
     static AuditNote note(Session session, AuditWords words) {

@@ -51,7 +51,8 @@ final class LoopLink implements ClientConnection {
         this.access = access;
     }
 
-    Access access() {
+    @Override
+    public Access access() {
         return access;
     }
 

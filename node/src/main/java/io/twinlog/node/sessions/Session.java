@@ -104,8 +104,11 @@ public final class Session {
     }
 
     private void identify(Access access) {
-        traffic.origin =
-                new Origin(access.principal(), outlet.address(), isOwn() ? 0 : place.activity.numberConnection());
+        traffic.origin = new Origin(
+                access.principal(),
+                outlet.address(),
+                isOwn() ? 0 : place.activity.numberConnection(),
+                access.actsForATenant());
         intake.identify(access);
         List.of(largeRuns, largeAnswers, diskCommits).forEach(caller -> caller.belongTo(access.principal()));
     }

@@ -140,6 +140,7 @@ public final class RequestEncoder {
             out.writeVarLong(read.creditBytes());
             return Tags.READ_MANY_CHANGES;
         } else if (command instanceof Command.Admin admin) {
+            Texts.requireWellFormed(admin.argument());
             out.writeString(admin.action()).writeString(admin.argument());
             return Tags.ADMIN;
         } else if (command instanceof Command.Site site) {

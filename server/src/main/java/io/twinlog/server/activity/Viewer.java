@@ -10,8 +10,9 @@ import io.twinlog.transactions.locks.Origin;
  * @param wanted the one credential that was asked about, or empty
  */
 record Viewer(String node, ClientConnection asker, String wanted) {
+    /** What a node does for a tenant passes over other tenants' rows, so its size would give their names away. */
     boolean mayKnow(Origin origin) {
-        return asker.isAdmin() || origin.credential().equals(asker.principal());
+        return asker.isAdmin() || (origin.credential().equals(asker.principal()) && !origin.isForATenant());
     }
 
     boolean sees(Origin origin) {

@@ -13,13 +13,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /** Runs a client on one of the node's own threads, so that it needs none of its own. */
-class LoopDriver implements Driver {
+public class LoopDriver implements Driver {
     private final EventLoop thread;
     private final BiFunction<String, Link.Listener, Link> connector;
     /** A client's id comes from here, and two clients with one id would get each other's answers. */
     private final Random random = new SecureRandom();
 
-    LoopDriver(EventLoop thread, BiFunction<String, Link.Listener, Link> connector) {
+    public LoopDriver(EventLoop thread, BiFunction<String, Link.Listener, Link> connector) {
         this.thread = thread;
         this.connector = connector;
     }

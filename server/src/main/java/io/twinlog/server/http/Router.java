@@ -73,7 +73,7 @@ final class Router {
 
     Match match(String method, String uri, HttpCall.Content content) {
         QueryStringDecoder target =
-                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(RequestTarget.escaped(uri));
         String[] path = target.rawPath().split("/", -1);
         List<String> otherMethods = new ArrayList<>();
         try {

@@ -34,7 +34,6 @@ public final class Credentials implements Authenticator {
     private List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
-    private volatile Map<String, Credential> mandatedByName = Map.of();
     /** Why a good token may be missing, or empty. */
     private String barred = UNREAD;
 
@@ -88,15 +87,15 @@ public final class Credentials implements Authenticator {
                         "the credential has just changed, or two nodes have no root hash in common"));
     }
 
-    public boolean hasMandate(String name) {
-        return mandatedByName.containsKey(name);
+    public static boolean hasMandate(Access caller) {
+        return caller instanceof GrantedAccess granted && granted.mandate().isPresent();
     }
 
-    /** Empty unless the credential has a mandate. */
-    public synchronized Optional<Delegation> delegationFor(String name) {
-        return Optional.ofNullable(mandatedByName.get(name))
-                .flatMap(credential ->
-                        credential.rights().mandate().map(mandate -> Delegation.of(credential, mandate, rootHashes)));
+    /** Empty unless the caller has a mandate. It ends with the very token that the caller has shown. */
+    public synchronized Optional<Delegation> delegationFor(Access caller) {
+        return caller instanceof GrantedAccess granted
+                ? granted.mandate().map(mandate -> Delegation.of(granted.credential(), mandate, rootHashes))
+                : Optional.empty();
     }
 
     @Override
@@ -179,11 +178,6 @@ public final class Credentials implements Authenticator {
             return;
         }
         byHash = next;
-        // A credential's present token comes before its old ones.
-        mandatedByName = stored.stream()
-                .filter(credential ->
-                        credential.rights().mandate().isPresent() && credential.equals(next.get(credential.hash())))
-                .collect(Collectors.toMap(Credential::name, credential -> credential, (present, _) -> present));
         capsInUse
                 .keySet()
                 .retainAll(revocations.keySet().stream()

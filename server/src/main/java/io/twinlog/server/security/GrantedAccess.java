@@ -6,6 +6,7 @@ import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Expression;
@@ -13,6 +14,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.server.security.Rights.Level;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
@@ -34,6 +36,16 @@ final class GrantedAccess implements Access {
 
     Credential credential() {
         return credential;
+    }
+
+    Optional<Mandate> mandate() {
+        return rights.mandate();
+    }
+
+    @Override
+    public boolean actsForATenant() {
+        return rights.mandate().isEmpty()
+                && credential.rights().mandate().map(Mandate::tenant).isPresent();
     }
 
     @Override
@@ -108,8 +120,11 @@ final class GrantedAccess implements Access {
 
     @Override
     public void check(Program program) {
+        int records = 0;
         for (Step step : runsCluster ? List.<Step>of() : program.allSteps()) {
-            if (step instanceof Step.OnTable onTable && !isOnOwnKeyedRequest(onTable)) {
+            // A request has one record.
+            if (step instanceof Step.OnTable onTable
+                    && !(isOnOwnKeyedRequest(onTable) && (!onTable.writes() || ++records == 1))) {
                 require(needsWrite(onTable) ? Level.WRITE : Level.READ, onTable.table());
             }
         }
@@ -133,7 +148,17 @@ final class GrantedAccess implements Access {
         return step instanceof Step.Row row
                 && KeyedRequests.isTable(row.table())
                 && row.values().get(KeyedRequests.CALLER) == Expression.Context.CALLER
-                && rights.changesAnything();
+                && rights.changesAnything()
+                && expiresIfMade(row)
+                && (rights.writesAnyTable() || !row.values().containsValue(Expression.Context.RESULTS));
+    }
+
+    /** The engine bounds the time to live, and each column. */
+    private static boolean expiresIfMade(Step.Row row) {
+        return switch (row.operation()) {
+            case PUT, INSERT, UPSERT -> row.values().containsKey(Table.TTL);
+            case GET, GET_FOR_UPDATE, UPDATE, DELETE -> true;
+        };
     }
 
     /** A step that takes a writer's lock needs a writer's right. */

@@ -1,20 +1,24 @@
 package io.twinlog.server.services;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.security.Delegation;
 import io.twinlog.server.transport.Sockets;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** The clients with which a node acts for mandates. It keeps those that were used last, until their credentials change. Safe on any thread. */
+/**
+ * The clients with which a node acts for mandates. It keeps those that were used last, until their credentials change. Safe on any
+ * thread. The clients' own thread takes its lock, so nothing here may wait for that thread.
+ */
 final class DelegatedClients implements AutoCloseable {
     private static final int KEPT = 2 * Turns.RUNNING;
 
@@ -28,22 +32,18 @@ final class DelegatedClients implements AutoCloseable {
             this.access = access;
             this.client = client;
         }
-
-        void close() {
-            access.close();
-            client.close();
-        }
     }
 
     private final Authenticator credentials;
-    private final OwnClients clients;
+    private final BiFunction<String, EventLoop, Twinlog> connector;
     private final EventLoopGroup thread = Sockets.threads("mandates", 1);
     private final SequencedMap<String, Kept> byToken = new LinkedHashMap<>(16, 0.75f, true);
     private boolean isClosed;
 
-    DelegatedClients(Authenticator credentials, OwnClients clients) {
+    /** @param connector makes a client with this token and this event thread */
+    DelegatedClients(Authenticator credentials, BiFunction<String, EventLoop, Twinlog> connector) {
         this.credentials = credentials;
-        this.clients = clients;
+        this.connector = connector;
     }
 
     <T> T using(Delegation delegation, Function<Twinlog, T> work) {
@@ -74,7 +74,7 @@ final class DelegatedClients implements AutoCloseable {
     private Kept open(String token) {
         return new Kept(
                 credentials.admit(token, () -> thread.execute(() -> onChanged(token))),
-                clients.options().token(token).connect(clients.driverOn(thread.next())));
+                connector.apply(token, thread.next()));
     }
 
     private synchronized void onChanged(String token) {
@@ -92,7 +92,14 @@ final class DelegatedClients implements AutoCloseable {
         kept.isDropped = true;
         kept.access.close();
         if (kept.uses == 0) {
-            kept.close();
+            closeLater(kept);
+        }
+    }
+
+    /** A client that is closed from another thread waits for its own. */
+    private void closeLater(Kept kept) {
+        if (!thread.isShuttingDown()) {
+            thread.execute(kept.client::close);
         }
     }
 
@@ -100,7 +107,9 @@ final class DelegatedClients implements AutoCloseable {
     public void close() {
         synchronized (this) {
             isClosed = true;
-            byToken.values().forEach(Kept::close);
+            byToken.values().forEach(kept -> kept.access.close());
+            byToken.values().forEach(this::closeLater);
+            byToken.clear();
         }
         Sockets.stop(thread);
     }

@@ -10,6 +10,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Reply;
 import io.twinlog.server.json.Problem;
+import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Mandate;
 import io.twinlog.transactions.admission.ClientConnection;
 import java.util.Optional;
@@ -18,13 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /** The node's side of {@link ServiceClient}. It passes any other action on. */
 public record MandateActions(Services services, Node node, Executor loop, AdminHandler others) implements AdminHandler {
-    /** The longest password fits, in Base64. */
-    private static final int ARGUMENT_CHARS = 128 << 10;
-
     @Override
     public void handle(ClientConnection connection, long sequence, Command.Admin command) {
         if (command.action().equals(Mandate.QUESTION)) {
-            connection.send(done(sequence, "{\"hasMandate\":" + services.hasMandate(connection.principal()) + "}"));
+            connection.send(done(sequence, "{\"hasMandate\":" + Credentials.hasMandate(connection.access()) + "}"));
         } else if (command.action().startsWith(Mandate.ACTION_PREFIX)) {
             perform(connection, sequence, command);
         } else {
@@ -36,11 +34,10 @@ public record MandateActions(Services services, Node node, Executor loop, AdminH
         Operation<?> operation = operationOf(command)
                 .orElseThrow(() ->
                         ErrorCode.BAD_REQUEST.failure("this node has no operation " + Failure.quote(command.action())));
-        Failure.checkLimit(command.argument().length(), ARGUMENT_CHARS, "characters in a request under a mandate");
         if (node.cluster().featureLevel() < FeatureLevel.RELEASE_0_8) {
             throw ErrorCode.UNAVAILABLE.failure("a mandate works once the upgrade to 0.8.0 has been finished");
         }
-        var _ = services.performFor(connection.origin(), operation, command.argument())
+        var _ = services.performFor(connection.access(), connection.origin(), operation, command.argument())
                 .whenCompleteAsync(
                         (json, error) ->
                                 connection.send(error == null ? done(sequence, json) : failed(sequence, error)),

@@ -1,6 +1,7 @@
 package io.twinlog.server.services;
 
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Outcome;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.security.Delegation;
@@ -34,10 +35,19 @@ public record Operation<T>(
     /** @param fields those that the body may have */
     public record Route(String method, String path, List<String> parameters, List<String> fields) {}
 
-    /** Takes an entry for the audit trail. It does not fail. */
+    /** An answer that can say that its change found nothing to act on. */
+    public interface MayMiss {
+        /** Empty if something was changed. */
+        String whyMissed();
+    }
+
+    /** Takes entries for the audit trail. It does not fail. */
     interface Trail {
-        /** @param refusal empty if the operation was done */
-        void note(AuditWords words, String refusal);
+        /** @param doubt empty if it is known to have been made */
+        void noteChange(AuditWords words, String doubt);
+
+        /** For what cost no commit, and so must be rationed. */
+        void noteRefusal(AuditWords words, String why);
     }
 
     T run(Invocation call, Trail trail) {
@@ -46,25 +56,27 @@ public record Operation<T>(
         try {
             result = run(call);
         } catch (RuntimeException failure) {
-            Problem.of(failure)
-                    .filter(problem -> isWorthANote(problem.code(), call.delegation() != null))
-                    .ifPresent(problem -> trail.note(words, problem.code().label() + ": " + problem.message()));
+            Problem.of(failure).ifPresent(problem -> note(problem, call.delegation() != null, words, trail));
             throw failure;
         }
-        if (effect != Effect.READS) {
-            trail.note(words, "");
+        if (result instanceof MayMiss answer && !answer.whyMissed().isEmpty()) {
+            trail.noteRefusal(words, answer.whyMissed());
+        } else if (effect != Effect.READS) {
+            trail.noteChange(words, "");
         }
         return result;
     }
 
-    /** The store itself notes a missing right on a table. Under a mandate, another tenant's user is refused as a missing one. */
-    private boolean isWorthANote(ErrorCode code, boolean hasMandate) {
-        return switch (code) {
-            case FORBIDDEN -> hasMandate;
-            case CONDITION_FAILED -> hasMandate && effect != Effect.READS;
-            case UNKNOWN_OUTCOME -> effect != Effect.READS;
-            default -> false;
-        };
+    /** The store itself notes a missing right on a table. Under a mandate, any lasting error may be how another tenant's user is hidden. */
+    private void note(Problem problem, boolean hasMandate, AuditWords words, Trail trail) {
+        String why = problem.code().label() + ": " + problem.message();
+        if (problem.code().outcome() == Outcome.UNKNOWN) {
+            if (effect != Effect.READS) {
+                trail.noteChange(words, why);
+            }
+        } else if (hasMandate && !problem.code().retryable()) {
+            trail.noteRefusal(words, why);
+        }
     }
 
     private T run(Invocation call) {

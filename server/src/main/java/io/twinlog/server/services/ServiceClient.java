@@ -31,7 +31,19 @@ public final class ServiceClient {
         String json = Json.text(Records.json(arguments));
         return hasMandate
                 ? Records.read(db.withTimeout(Services.PATIENCE).admin(operation.action(), json), operation.answer())
-                : operation.run(new Invocation(db, null, Json.parse(json)), this::note);
+                : operation.run(new Invocation(db, null, Json.parse(json)), new StatedTrail());
+    }
+
+    private final class StatedTrail implements Operation.Trail {
+        @Override
+        public void noteChange(AuditWords words, String doubt) {
+            note(words, doubt);
+        }
+
+        @Override
+        public void noteRefusal(AuditWords words, String why) {
+            note(words, why);
+        }
     }
 
     /** Tells the audit trail of a change that is no operation. It blocks. */

@@ -4,6 +4,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.ports.Access;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.server.clients.OwnClients;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
@@ -11,6 +12,7 @@ import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Delegation;
 import io.twinlog.transactions.locks.Origin;
+import io.twinlog.transactions.state.AuditWords;
 import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -33,6 +35,9 @@ public final class Services implements AutoCloseable {
     /** How long a caller waits for the answer. */
     static final Duration PATIENCE = LAST_WRITE.plus(CALL_TIMEOUT.multipliedBy(2));
 
+    /** The longest password fits, in Base64. */
+    private static final int ARGUMENT_CHARS = 128 << 10;
+
     private final Credentials credentials;
     private final AuditQueue audit;
     private final Turns turns = new Turns(CALL_TIMEOUT);
@@ -42,46 +47,67 @@ public final class Services implements AutoCloseable {
     public Services(Credentials credentials, AuditQueue audit, @Nullable OwnClients clients) {
         this.audit = audit;
         this.credentials = credentials;
-        this.delegates = clients == null ? null : new DelegatedClients(credentials, clients);
+        this.delegates = clients == null
+                ? null
+                : new DelegatedClients(
+                        credentials,
+                        (token, thread) -> clients.options().token(token).connect(clients.driverOn(thread)));
     }
 
     /** For a caller whose own client is in this process. One with a mandate asks as a command would, so that its caps apply. */
     public CompletableFuture<String> perform(Operation<?> operation, Access caller, Twinlog client, Input arguments) {
-        if (hasMandate(caller.principal())) {
+        if (Credentials.hasMandate(caller)) {
             return client.withTimeout(PATIENCE)
                     .adminAsync(operation.action(), arguments.node().toString());
         }
         long askedNanos = System.nanoTime();
-        Operation.Trail trail = trailOf(new Origin(caller.principal(), "", 0), caller.isAdmin());
+        Operation.Trail trail = trailOf(new Origin(caller.principal(), "", 0), caller.isAdmin(), false);
         return turns.run(
                 caller.principal(),
                 () -> answer(operation, new Invocation(timed(client, askedNanos), null, arguments), trail));
     }
 
-    boolean hasMandate(String caller) {
-        return credentials.hasMandate(caller);
-    }
-
-    CompletableFuture<String> performFor(Origin caller, Operation<?> operation, String arguments) {
+    CompletableFuture<String> performFor(Access caller, Origin origin, Operation<?> operation, String arguments) {
         long askedNanos = System.nanoTime();
-        return turns.run(caller.credential(), () -> {
-            Delegation delegation =
-                    credentials.delegationFor(caller.credential()).orElse(null);
-            if (delegation == null || delegates == null) {
-                throw ErrorCode.UNAVAILABLE.failure("this node knows of no mandate of the credential");
+        Delegation delegation = credentials.delegationFor(caller).orElse(null);
+        if (delegation == null || delegates == null) {
+            throw ErrorCode.UNAVAILABLE.failure("this node knows of no mandate of the credential");
+        }
+        Operation.Trail trail = trailOf(origin, false, true);
+        try {
+            Failure.checkLimit(arguments.length(), ARGUMENT_CHARS, "characters in a request under a mandate");
+        } catch (Failure tooLarge) {
+            trail.noteRefusal(new AuditWords(operation.name(), ""), String.valueOf(tooLarge.getMessage()));
+            throw tooLarge;
+        }
+        return turns.run(caller.principal(), () -> {
+            if (operation.effect() != Operation.Effect.READS && !audit.hasRoomForChangeBy(caller.principal())) {
+                throw ErrorCode.OVERLOADED.failure("too many of the credential's changes wait for the audit trail");
             }
             Input given = Json.parse(arguments);
             return delegates.using(
                     delegation,
-                    db -> answer(
-                            operation,
-                            new Invocation(timed(db, askedNanos), delegation, given),
-                            trailOf(caller, false)));
+                    db -> answer(operation, new Invocation(timed(db, askedNanos), delegation, given), trail));
         });
     }
 
-    private Operation.Trail trailOf(Origin caller, boolean isAdmin) {
-        return (words, refusal) -> audit.add(caller, isAdmin, words, refusal);
+    /** @param hasRoom whether room was found for a change before it ran */
+    private Operation.Trail trailOf(Origin caller, boolean isAdmin, boolean hasRoom) {
+        return new Operation.Trail() {
+            @Override
+            public void noteChange(AuditWords words, String doubt) {
+                if (isAdmin) {
+                    audit.addAction(caller.credential(), caller.address(), words, doubt);
+                } else {
+                    audit.addChange(caller, words, doubt, hasRoom);
+                }
+            }
+
+            @Override
+            public void noteRefusal(AuditWords words, String why) {
+                audit.addRefusal(caller.credential(), caller.address(), words, why);
+            }
+        };
     }
 
     private static Twinlog timed(Twinlog client, long askedNanos) {

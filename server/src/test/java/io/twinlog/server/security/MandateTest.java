@@ -27,7 +27,7 @@ class MandateTest {
     }
 
     private static String delegatedBy(Credentials node) {
-        return node.delegationFor("support").orElseThrow().token();
+        return node.delegationFor(node.admit("token", () -> {})).orElseThrow().token();
     }
 
     @Test
@@ -102,5 +102,18 @@ class MandateTest {
 
         assertThat(ended).isTrue();
         assertThatThrownBy(() -> node.admit(former, () -> {})).hasMessageContaining("has just changed");
+    }
+
+    @Test
+    void whatANodeDoesForAnOldTokenEndsWhenThatIsRetired() {
+        Credentials node = nodeWith("manage:mqtt/acme", OLD_ROOT);
+        Credential fresh = new Credential("support", Tokens.hash("fresh"), Rights.parse("manage:mqtt/acme"));
+        node.replace(List.of(fresh, support("manage:mqtt/acme")));
+        Access caller = node.admit("token", () -> {});
+
+        node.replace(List.of(fresh));
+
+        String late = node.delegationFor(caller).orElseThrow().token();
+        assertThatThrownBy(() -> node.admit(late, () -> {})).hasMessageContaining("revoked");
     }
 }

@@ -15,6 +15,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -196,5 +197,28 @@ class RightsTest {
             assertThatThrownBy(() -> Rights.parse("read:a," + bad)).hasMessageContaining("a cap is given once");
         }
         assertThatThrownBy(() -> Rights.parse("rate:5")).hasMessageContaining("give those too");
+    }
+
+    @Test
+    void aCallerMakesOneRecordAtATimeAndItExpires() {
+        String table = KeyedRequests.ON_DISK.name();
+        Columns key = Columns.with("key", "k").and("caller", Expression.Context.CALLER);
+        Columns expiring = key.and(Table.TTL, 1000);
+        Command keepsResults = run(steps -> steps.put(table, expiring.and("results", Expression.Context.RESULTS)));
+
+        for (Access access : List.of(access("write:users"), access("manage:mqtt/acme"))) {
+            assertThat(allows(access, run(steps -> steps.put(table, expiring)))).isTrue();
+            assertThat(List.of(
+                            run(steps -> steps.put(table, key)),
+                            run(steps -> steps.insert(table, key)),
+                            run(steps -> steps.upsert(table, key)),
+                            run(steps -> {
+                                steps.put(table, expiring);
+                                steps.put(table, expiring);
+                            })))
+                    .noneMatch(command -> allows(access, command));
+        }
+        assertThat(allows(access("write:users"), keepsResults)).isTrue();
+        assertThat(allows(access("manage:mqtt/acme"), keepsResults)).isFalse();
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.transactions.admission;
 
+import io.twinlog.ports.Access;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.locks.Origin;
@@ -30,6 +31,11 @@ public interface ClientConnection {
 
     /** Whether it may end leases that are not its own. */
     boolean isAdmin();
+
+    /** What its token was found to allow. */
+    default Access access() {
+        return Access.unchecked(principal());
+    }
 
     default Origin origin() {
         return new Origin(principal(), "", 0);
@@ -74,6 +80,11 @@ public interface ClientConnection {
         @Override
         public boolean isAdmin() {
             return connection.isAdmin();
+        }
+
+        @Override
+        public Access access() {
+            return connection.access();
         }
 
         @Override

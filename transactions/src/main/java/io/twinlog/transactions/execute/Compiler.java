@@ -195,7 +195,9 @@ final class Compiler {
             if (slot >= key.length() && !setsColumns) {
                 throw bad(number, "column " + name + " is not part of the key of table " + table.name());
             } else if (slot >= key.length()) {
-                Operand value = operand(expression);
+                Operand value = KeyedRequests.isTable(table.name())
+                        ? Operand.RecordColumn.bounded(name, operand(expression))
+                        : operand(expression);
                 columns[slot - key.length()] =
                         new ColumnValue(table, slot, name.equals(Table.TTL) ? new Operand.Expiry(value) : value);
             }

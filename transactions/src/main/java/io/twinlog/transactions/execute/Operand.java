@@ -4,7 +4,9 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeptResults;
+import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
@@ -132,6 +134,30 @@ sealed interface Operand {
                         .writeRaw(tables);
             }
             return frame.checked(offset);
+        }
+    }
+
+    /** A value that a caller puts into the record of a keyed request, which it may do with no right on any disk table. */
+    record RecordColumn(String name, Operand given) implements Operand {
+        /** The results that the node itself gathers have their own limit. */
+        static Operand bounded(String name, Operand given) {
+            return name.equals("results") && given instanceof Context ? given : new RecordColumn(name, given);
+        }
+
+        @Override
+        public int evaluate(CallFrame frame) {
+            int offset = given.evaluate(frame);
+            byte[] memory = frame.memory.array();
+            if (!name.equals(Table.TTL)) {
+                Failure.checkLimit(
+                        Values.end(memory, offset) - offset,
+                        name.equals("answer") || name.equals("results") ? KeyedRequests.ANSWER_BYTES : 256,
+                        "bytes in a column of a keyed request's record");
+            } else if (frame.tag(offset) != Values.INT64 || Values.bits(memory, offset) > Limits.REQUEST_KEY_TTL_MS) {
+                throw ErrorCode.BAD_REQUEST.failure(
+                        "the record of a keyed request lasts at most " + Limits.REQUEST_KEY_TTL_MS + " ms");
+            }
+            return offset;
         }
     }
 

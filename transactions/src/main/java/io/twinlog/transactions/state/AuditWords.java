@@ -1,11 +1,14 @@
 package io.twinlog.transactions.state;
 
+import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,16 @@ import org.jspecify.annotations.Nullable;
 public record AuditWords(String action, String target) {
     public static final AuditWords TRANSACTION = new AuditWords("transaction", "");
 
+    public static final String KEEPS_TOKEN = "keep old token";
+    public static final String RETIRES_TOKEN = "retire old token";
+
+    private static final int HASH = 1;
     private static final int RIGHTS = 2;
+
+    /** Only a mandate can be longer, by its tenant's name. All the other grants fit beside it. */
+    private static final int GRANT_CHARS = 4096;
+
+    private static final String ALL_RIGHTS = "admin:*";
 
     public static AuditWords of(Command command) {
         return switch (command) {
@@ -61,13 +73,41 @@ public record AuditWords(String action, String target) {
         if (mark == 0) {
             return new AuditWords(value == null ? "confirm credentials" : "hold credentials", "");
         } else if (mark > 0) {
-            return new AuditWords(value == null ? "retire old token" : "keep old token", name.substring(0, mark));
+            return new AuditWords(value == null ? RETIRES_TOKEN : KEEPS_TOKEN, name.substring(0, mark));
         } else if (value == null) {
             return new AuditWords("remove credential", name);
         }
         List<Value> columns = new StoredRow(key, value).columns();
         boolean hasRights = columns.size() > RIGHTS && columns.get(RIGHTS) instanceof Value.Text;
         return new AuditWords(
-                "set credential", hasRights ? name + ": " + ((Value.Text) columns.get(RIGHTS)).value() : name);
+                "set credential", hasRights ? name + ": " + tidy(((Value.Text) columns.get(RIGHTS)).value()) : name);
+    }
+
+    /** No grant can hide behind padding, nor the greatest behind others when the text is cut. */
+    private static String tidy(String rights) {
+        List<String> grants = Stream.of(rights.split(",", -1))
+                .map(grant -> AuditNote.cut(grant.strip(), GRANT_CHARS))
+                .toList();
+        boolean mayBeCut = String.join(",", grants).length() > AuditNote.MOST_CHARS / 2;
+        return grants.stream()
+                .sorted(Comparator.comparing(grant -> mayBeCut && !grant.equals(ALL_RIGHTS)))
+                .collect(Collectors.joining(","));
+    }
+
+    /** The credential's name, if this write to their table gives it another token. */
+    public static Optional<String> withTokenReplaced(Writes write) {
+        byte[] value = write.value();
+        byte[] old = write.replacesDiskRow() ? write.oldValue(new ByteSource(new byte[0])) : null;
+        if (value == null || old == null) {
+            return Optional.empty();
+        }
+        List<Value> before = new StoredRow(write.key(), old).columns();
+        List<Value> after = new StoredRow(write.key(), value).columns();
+        return Math.min(before.size(), after.size()) > HASH
+                        && !before.get(HASH).equals(after.get(HASH))
+                        && after.getFirst() instanceof Value.Text(String name)
+                        && name.indexOf(CredentialHold.MARK) < 0
+                ? Optional.of(name)
+                : Optional.empty();
     }
 }

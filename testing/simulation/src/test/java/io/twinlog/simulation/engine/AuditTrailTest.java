@@ -151,7 +151,7 @@ class AuditTrailTest extends EngineScenario {
         Origin tenant = new Origin("acme", "10.0.0.7:1", 1);
         int changes = 12_000;
         for (int i = 1; i <= changes; i++) {
-            queue.add(tenant, false, new AuditWords("add user", "acme-" + i), "");
+            queue.addChange(tenant, new AuditWords("add user", "acme-" + i), "", false);
             cluster.runFor(i % 500 == 0 ? SECOND : 0);
         }
 
@@ -206,5 +206,22 @@ class AuditTrailTest extends EngineScenario {
 
     private static long millisOf(AuditEntry entry) {
         return Instant.parse(entry.time()).toEpochMilli();
+    }
+
+    @Test
+    void oneCredentialsChangesLeaveRoomForAnothersAndThenMustWait() {
+        AuditQueue queue = queueOf(follower());
+        int flood = 0;
+        for (; queue.hasRoomForChangeBy("acme"); flood++) {
+            queue.addChange(new Origin("acme", "", 1), new AuditWords("remove limit", "x".repeat(4000)), "", true);
+        }
+        queue.addChange(new Origin("acme", "", 1), new AuditWords("remove limit", "was running"), "", true);
+        assertThat(queue.hasRoomForChangeBy("beta")).isTrue();
+        queue.addChange(new Origin("beta", "", 2), new AuditWords("add user", "beta-1"), "", false);
+
+        List<AuditEntry> trail = trail();
+        assertThat(trail).map(AuditTrailTest::describe).contains("add user beta-1");
+        assertThat(trail).filteredOn(entry -> entry.credential().equals("acme")).hasSize(flood + 1);
+        assertThat(queue.hasRoomForChangeBy("acme")).isTrue();
     }
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinlog.client.Arguments;
+import io.twinlog.client.Columns;
 import io.twinlog.client.KeyedCall;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.RangeStep;
@@ -26,6 +27,7 @@ import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StepResult;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -620,5 +622,37 @@ class KeyedCallTest extends EngineScenario {
                 .hasSize(266)
                 .allSatisfy(change -> assertThat(change.newRow().value("answer"))
                         .isEqualTo(Value.of(change.version().toString())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CONDITION_FAILED", "ROW_EXISTS", "TOO_LARGE"})
+    void workThatRefusedWhatItFoundDoesNotRunAgain(ErrorCode code) {
+        CompletableFuture<String> first =
+                db.keyed("work", REQUEST).callAsync(_ -> CompletableFuture.failedFuture(code.failure("no such user")));
+        Throwable refusal = await(first.handle((_, error) -> error));
+        assertThat(refusal).hasMessageContaining("no such user");
+
+        assertFails(db.keyed("work", REQUEST).callAsync(_ -> CompletableFuture.completedFuture("removed")), code);
+    }
+
+    @Test
+    void aRecordCanNeitherOutliveItsKeyNorHoldMuch() {
+        await(claim(db, DISK, 1));
+        String table = KeyedRequests.ON_DISK.name();
+        Columns key = Columns.with("key", "junk").and("caller", Expression.Context.CALLER);
+
+        assertFails(db.runAsync(steps(steps -> steps.put(table, key).ttl(Duration.ofDays(1)))), ErrorCode.BAD_REQUEST);
+        assertFails(
+                db.runAsync(steps(steps -> steps.update(
+                        table,
+                        Columns.with("key", "claim-1")
+                                .and("caller", Expression.Context.CALLER)
+                                .and(Table.TTL, Value.NULL)))),
+                ErrorCode.BAD_REQUEST);
+        for (String column : List.of("digest", "results")) {
+            assertFails(
+                    db.runAsync(steps(steps -> steps.put(table, key.and(column, new byte[100_000])))),
+                    ErrorCode.TOO_LARGE);
+        }
     }
 }

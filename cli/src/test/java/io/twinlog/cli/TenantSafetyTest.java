@@ -1,0 +1,203 @@
+package io.twinlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.cli.operate.Fixtures;
+import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a tenant's credential can gain or learn, and what the trail has of credentials, in a cluster that has no permissions yet. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TenantSafetyTest {
+    private Path folder;
+    private LocalCluster cluster;
+    private NodeSpec node;
+    private Http root;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) throws IOException {
+        folder = temporary;
+        cluster = Fixtures.upWithCredentials(folder, 1);
+        node = cluster.node("n1");
+        root = as("root");
+        command("brokers init");
+        command("tenants set acme --names acme-* --roles pumps --client-ids acme-* --topics %t/#");
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTenantsNewUserHasOnlyItsTopicsAndOtherUsersLoseNone() {
+        Http acme = credential("adds", "manage:mqtt/acme");
+        send(root, "POST /v1/users {'name':'free','generate':true}").ok();
+        send(acme, "POST /v1/users {'name':'acme-new','generate':true}").ok();
+
+        assertThat(maySubscribe("acme-new", "acme/x")).isTrue();
+        assertThat(maySubscribe("acme-new", "beta/x")).isFalse();
+        assertThat(maySubscribe("free", "beta/x")).isTrue();
+        send(acme, "PUT /v1/users/acme-new/password {'generate':true}").ok();
+    }
+
+    private boolean maySubscribe(String user, String topic) {
+        return root.get("/v1/permissions/check?user=" + user + "&topic=" + topic)
+                .ok()
+                .get("subscribe")
+                .asBoolean();
+    }
+
+    @Test
+    void aTenantCannotTakeOverAUserThatHasMoreThanItMayGive() {
+        Http acme = credential("takes", "manage:mqtt/acme");
+        send(root, "POST /v1/users {'name':'acme-open','generate':true,'tenant':'acme'}")
+                .ok();
+        send(acme, "POST /v1/users {'name':'acme-boss','generate':true}").ok();
+        send(acme, "POST /v1/users {'name':'acme-wide','generate':true}").ok();
+        send(root, "PATCH /v1/users/acme-boss {'roles':['administrator']}").ok();
+        send(root, "PATCH /v1/users/acme-wide {'clientIds':['*']}").ok();
+
+        for (String user : List.of("acme-open", "acme-boss", "acme-wide")) {
+            send(acme, "PUT /v1/users/" + user + "/password {'generate':true}").refused(403, "forbidden");
+            send(acme, "PATCH /v1/users/" + user + " {'enabled':false}").ok();
+            send(acme, "PATCH /v1/users/" + user + " {'enabled':true}").refused(403, "forbidden");
+        }
+    }
+
+    @Test
+    void aTenantIsNotShownTheWorkThatWasDoneForIt() {
+        Http acme = credential("counts", "inspect:mqtt/acme");
+
+        await(() -> acme.get("/v1/users?prefix=b").status() == 200
+                && root.get("/v1/top?credential=counts").ok().at("/total/work").asDouble() > 0);
+
+        assertThat(acme.get("/v1/top").ok().get("tables")).isEmpty();
+        assertThat(acme.get("/v1/clients").ok().findValues("work").stream()
+                        .mapToLong(JsonNode::asLong)
+                        .max())
+                .isNotEqualTo(root.get("/v1/clients?credential=counts").ok().findValues("work").stream()
+                        .mapToLong(JsonNode::asLong)
+                        .max());
+    }
+
+    @Test
+    void halfACharacterIsRefusedUnderAMandateToo() {
+        Http acme = credential("cuts", "manage:mqtt/acme");
+
+        assertThat(send(acme, "POST /v1/users {'name':'acme-cut','password':'\\ud83d'}")
+                        .refused(400, "bad_request"))
+                .contains("surrogate");
+        root.get("/v1/users/acme-cut").refused(409, "condition_failed");
+    }
+
+    @Test
+    void everyRefusalOfATenantIsInTheTrailAndAVainKickIsOne() {
+        Http acme = credential("refused", "manage:mqtt/acme");
+        send(root, "POST /v1/users {'name':'acme-sold','generate':true,'tenant':'beta'}")
+                .ok();
+
+        acme.get("/v1/users/acme-sold").refused(409, "condition_failed");
+        send(acme, "POST /v1/users {'name':'acme-sold','generate':true}").refused(409, "row_exists");
+        send(acme, "PUT /v1/devices/" + "x".repeat(2000) + "/ban {'ttlMs':1,'reason':'" + "y".repeat(3000) + "'}")
+                .refused(413, "too_large");
+        send(acme, "POST /v1/devices/nobody/kick ").ok();
+
+        awaitAudited("refused", "show user", "condition_failed");
+        awaitAudited("refused", "add user", "row_exists");
+        awaitAudited("refused", "ban device", "too_large");
+        awaitAudited("refused", "kick device", "no such device");
+    }
+
+    @Test
+    void theTrailHasEveryEndOfATokenAndEveryGrant() {
+        credential("visitor", "read:x");
+        credential("padded", "read:x");
+        credential("leaked", "read:x");
+        String update = "{'op':'update','table':'_credentials','key':{'name':'%s'},'set':{'rights':'%s'}%s}";
+
+        await(() -> root.tx(update.formatted("visitor", "read:x", ",'ttlMs':1").replace('\'', '"'))
+                        .status()
+                == 200);
+        root.tx(update.formatted("padded", "read:x," + " ".repeat(50_000) + "admin:*", "")
+                        .replace('\'', '"'))
+                .ok();
+        command("credentials rotate leaked --retire --to " + folder.resolve("leaked.token"));
+
+        awaitAudited("_own", "remove credential", "visitor");
+        awaitAudited("root", "set credential", "padded: read:x,admin:*");
+        awaitAudited("root", "retire old token", "leaked");
+    }
+
+    @Test
+    void askingForTablesThatExistUsesUpNoRationOfRefusals() {
+        command("brokers add east --to " + folder.resolve("east.token"));
+        for (int start = 0; start < 3; start++) {
+            run(0, "east", "brokers init");
+        }
+        run(6, "east", "put mqtt_users name=intruder");
+        command("credentials list");
+
+        awaitAudited("east", "transaction", "mqtt_users");
+        assertThat(command("audit --actions --json --credential east").lines()).hasSize(1);
+    }
+
+    private void awaitAudited(String... credentialAndTexts) {
+        await(() -> command("audit --actions --json --credential " + credentialAndTexts[0])
+                .lines()
+                .anyMatch(line -> Stream.of(credentialAndTexts).allMatch(line::contains)));
+    }
+
+    /** @param request a method, a path and JSON with single quotes */
+    private static Http.Reply send(Http caller, String request) {
+        String[] parts = request.replace('\'', '"').split(" ", 3);
+        return caller.send(parts[0], parts[1], parts[2]);
+    }
+
+    private Http credential(String name, String rights) {
+        command("credentials add " + name + " " + rights + " --to " + folder.resolve(name + ".token"));
+        return as(name);
+    }
+
+    private Http as(String credential) {
+        try {
+            String token = Files.readString(folder.resolve(credential + ".token"));
+            return new Http(node.http(), "Authorization", "Bearer " + token.strip());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private String command(String words) {
+        return run(0, "root", words);
+    }
+
+    private String run(int exitCode, String credential, String words) {
+        return Commands.run(
+                exitCode,
+                words + " --connect " + node.seat() + " --token-file " + folder.resolve(credential + ".token"),
+                "".getBytes(UTF_8));
+    }
+
+    private static void await(BooleanSupplier condition) {
+        assertThat(Waiting.until(condition, Duration.ofSeconds(60))).isTrue();
+    }
+}
