@@ -176,7 +176,12 @@ final class LockingRuns {
             }
         }
         if (owner.turn() != 0) {
-            answers.addDiskCommit(manager.diskLog(), turnOf(call, run, result, reserved));
+            try {
+                answers.addDiskCommit(manager.diskLog(), turnOf(call, run, result, reserved));
+            } catch (Failure refusal) {
+                // Every later turn would wait for this one, and may have read its writes.
+                throw new IllegalStateException("a commit was refused after it had taken its turn on disk", refusal);
+            }
             call.transaction = null;
             call.diskPass = null;
             worker.recycle(call);
