@@ -2,6 +2,7 @@ package io.twinlog.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An automaton over UTF-8 that accepts the topics which match one filter, or the filters which match one topic. It accepts
@@ -156,6 +157,11 @@ public abstract sealed class TopicMatcher {
         private static final int BEFORE_REST = 2 * (Topics.MOST_BYTES + 1);
         private static final int AFTER_REST = BEFORE_REST + 1;
 
+        private static final int STRIDE = 8;
+
+        /** Where the level ends in which each stride begins. Without it, every {@code +} would cost the length of a level. */
+        private volatile char @Nullable [] levelEnds;
+
         OfTopic(byte[] array, int start, int end) {
             super(array, start, end);
         }
@@ -183,11 +189,27 @@ public abstract sealed class TopicMatcher {
         }
 
         private int endOfLevel(int place) {
-            int end = place;
-            while (end < length && at(end) != '/') {
-                end++;
+            for (int end = place; end < length; end++) {
+                if (at(end) == '/') {
+                    return end;
+                } else if (end % STRIDE == 0 && end - place >= STRIDE) {
+                    return levelEnds()[end / STRIDE];
+                }
             }
-            return end;
+            return length;
+        }
+
+        private char[] levelEnds() {
+            char[] ends = levelEnds;
+            if (ends == null) {
+                ends = new char[length / STRIDE + 1];
+                for (int place = length - 1, end = length; place >= 0; place--) {
+                    end = at(place) == '/' ? place : end;
+                    ends[place / STRIDE] = (char) end;
+                }
+                levelEnds = ends;
+            }
+            return ends;
         }
 
         @Override

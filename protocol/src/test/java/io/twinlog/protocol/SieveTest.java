@@ -2,12 +2,17 @@ package io.twinlog.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,5 +111,36 @@ class SieveTest {
             text.append(PIECES.get(random.nextInt(PIECES.size())));
         }
         return text.toString();
+    }
+
+    /** With a walk through the level for each filter, this takes many minutes. Without one it takes under a second. */
+    @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aWildcardCostsNoMoreForALongLevel() {
+        TopicMatcher matcher = TopicMatcher.of(false, "a".repeat(65_000) + "/b");
+        byte[] filter = "+/b".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(IntStream.range(0, 20_000_000)
+                        .filter(unused -> matcher.matches(filter, 0, filter.length))
+                        .count())
+                .isEqualTo(20_000_000);
+    }
+
+    @Test
+    void wildcardsPassOverLevelsOfAnyLength() {
+        Random random = new Random(5);
+        for (int round = 0; round < 2000; round++) {
+            List<String> levels = random.ints(1 + random.nextInt(5), 0, 40)
+                    .mapToObj("x"::repeat)
+                    .toList();
+            TopicMatcher matcher = TopicMatcher.of(false, "t/" + String.join("/", levels));
+            List<String> wild = levels.stream()
+                    .map(level -> random.nextBoolean() ? "+" : level)
+                    .toList();
+            byte[] filter = ("t/" + String.join("/", wild) + "/+").getBytes(StandardCharsets.UTF_8);
+
+            assertThat(matcher.matches(filter, 0, filter.length - 2)).isTrue();
+            assertThat(matcher.matches(filter, 0, filter.length)).isFalse();
+        }
     }
 }

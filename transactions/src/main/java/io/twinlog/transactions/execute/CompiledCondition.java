@@ -56,7 +56,7 @@ sealed interface CompiledCondition {
             requireString(array[at]);
             int start = Values.contentStart(array, at);
             int end = Values.end(array, at);
-            // A filter is read only as far as the text goes, but a + passes over a whole level of a topic.
+            // A filter is read only as far as the text goes, but a + may make the matcher read the whole of a topic.
             frame.examine(checks || !isFilter ? end - start : 0);
             TopicMatcher matcher = TopicMatcher.of(isFilter, array, start, end);
             return checks ? matcher.check() : matcher;
