@@ -21,6 +21,9 @@ public record RunOutline(String program, List<Use> uses) {
     private static final int MOST_USES = 16;
     private static final int MOST_KEY_CHARS = 100;
 
+    /** Nothing is charged for showing a key, and a program may repeat a long one in each of its steps. */
+    private static final int MOST_STEPS_WITH_KEYS = 32;
+
     public enum Kind {
         READ,
         WRITE,
@@ -62,12 +65,16 @@ public record RunOutline(String program, List<Use> uses) {
                 add(
                         row.table().name(),
                         writes ? Kind.WRITE : Kind.READ,
-                        uses.size() < MOST_KEYS ? keyOf(row, frame) : "",
+                        showsNextKey(uses) ? keyOf(row, frame) : "",
                         uses);
             } else if (!rangedTable(action).isEmpty()) {
                 add(rangedTable(action), Kind.RANGE, "", uses);
             }
         }
+    }
+
+    private static boolean showsNextKey(List<Use> uses) {
+        return uses.size() < MOST_KEYS && uses.stream().mapToInt(Use::steps).sum() < MOST_STEPS_WITH_KEYS;
     }
 
     /** The keys of the store's own tables can be hashes. */

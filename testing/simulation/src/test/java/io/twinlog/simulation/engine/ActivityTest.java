@@ -141,4 +141,16 @@ class ActivityTest extends EngineScenario {
 
         assertThat(slowCalls("put in_memory")).map(ActivityTest::longestWaitOf).containsExactly("the memory log");
     }
+
+    @Test
+    void onlyTheFirstStepsOfALongRunHaveTheirKeysShown() {
+        cluster.runFor(2 * Samples.SECONDS * SECOND);
+        run(steps -> {
+            many(5000, _ -> steps.get(MEMORY, id("same")).quiet());
+            steps.put(MEMORY, row("last", 1));
+        });
+
+        assertThat(samples().stream().flatMap(sample -> sample.outline().uses().stream()))
+                .contains(new Use(MEMORY, Kind.READ, 32, "\"same\""), new Use(MEMORY, Kind.READ, 4968, ""));
+    }
 }
