@@ -35,6 +35,15 @@ final class LoadShedder {
     /** For how many seconds in a row more have joined than were served. An outage does not count. */
     private int overloadedSeconds;
 
+    /** Those that have joined and were not served, since the queue was last short; and the most that they have been. */
+    private long backlog;
+
+    private long highestBacklog;
+
+    // Counted seconds begin anywhere, so a growth of just over one may touch three. These say how long it has lasted.
+    private long shortAt;
+    private long highestAt;
+
     void onAttached(long now) {
         attachedAt = now;
         onQueueEmpty();
@@ -50,14 +59,29 @@ final class LoadShedder {
             servedInSecond = joinedInSecond = 0;
         }
         joinedInSecond++;
+        shortAt = highestBacklog == 0 ? lastJoinedAt : shortAt;
+        if (++backlog > highestBacklog) {
+            highestBacklog = backlog;
+            highestAt = lastJoinedAt;
+        }
     }
 
     void onServed() {
         servedInSecond++;
+        backlog--;
     }
 
     void onQueueEmpty() {
         overloadedTimeout = 0;
+        noteShort();
+    }
+
+    private void noteShort() {
+        backlog = highestBacklog = 0;
+    }
+
+    private boolean hasGrownForLong() {
+        return overloadedSeconds >= SECONDS_OF_AN_OVERLOAD && highestAt - shortAt >= SECONDS_OF_AN_OVERLOAD * SECOND;
     }
 
     /** The queue that begins with this call is too long to be served. */
@@ -70,9 +94,10 @@ final class LoadShedder {
     boolean sheds(Flight first, boolean late) {
         long waited = lastJoinedAt - first.joinedAt;
         if (waited <= KEPT_SPAN) {
+            noteShort();
             return late;
         }
-        if (late || (overloadedSeconds >= SECONDS_OF_AN_OVERLOAD && waited > first.timeout / PARTS_OF_TIMEOUT)) {
+        if (late || (hasGrownForLong() && waited > first.timeout / PARTS_OF_TIMEOUT)) {
             onOverflow(first);
         }
         return late || first.timeout <= overloadedTimeout;
