@@ -43,6 +43,7 @@ final class BlockMover {
         if (table.secondaries.length > 0) {
             keeper.rowMoved(table, new RowKey(key, 0, length), row, copy);
         }
+        editor.allocator.leaseRows.noteGone(copy);
         editor.allocator.leaseRows.enrol(copy, 0);
     }
 

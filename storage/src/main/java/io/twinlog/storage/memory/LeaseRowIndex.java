@@ -11,9 +11,9 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each lease, the addresses of the rows that one thread has written under it. A write appends one, and a delete does
- * nothing, so threads share nothing here. A row list that fills up drops the addresses that no longer hold a row of its
- * lease, and grows only if most still do.
+ * For each lease, the addresses of the rows that one thread has written under it. A write appends one, and a delete is only
+ * counted, so threads share nothing here. A row list that fills up drops the addresses that no longer hold a row of its
+ * lease, and grows only if most still do. The {@link LeaseWeeder} does that for the lists that are no longer written to.
  *
  * <p>A lease with a large share of all rows is <i>unlisted</i> and costs nothing more. When it ends, a
  * {@link HeapWalk} lists its rows again, which is in proportion to them anyway.
@@ -47,6 +47,7 @@ final class LeaseRowIndex {
 
     private static final int UNLISTED_SLOT_BITS = 7;
     private static final int MOST_WAITING = 64;
+    private static final int GONE_PER_REPORT = 1024;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     private final TableSet set;
@@ -70,6 +71,11 @@ final class LeaseRowIndex {
     private long[] seen = {};
     private int passed;
 
+    /** The addresses in its row lists. */
+    private long listed;
+
+    private int unreportedGone;
+
     LeaseRowIndex(TableSet set, Allocator allocator) {
         this.set = set;
         this.allocator = allocator;
@@ -89,13 +95,68 @@ final class LeaseRowIndex {
     /** Runs after a row was written at this address. */
     void enrol(long row, long leaseBefore) {
         long lease = leaseOf(row);
-        if (lease != 0 && lease != unlisted[slotOf(lease)] && lease != leaseBefore) {
+        if (lease == leaseBefore) {
+            return;
+        }
+        countGone(leaseBefore);
+        if (mayBeListed(lease)) {
             if (waitingCount == waitingLeases.length) {
                 addWaitingOf(this);
             }
             waitingLeases[waitingCount] = lease;
             waitingAddresses[waitingCount++] = tagged(row);
         }
+    }
+
+    /** Runs before a row's address is given up. */
+    void noteGone(long row) {
+        countGone(leaseOf(row));
+    }
+
+    private void countGone(long lease) {
+        if (mayBeListed(lease) && ++unreportedGone == GONE_PER_REPORT) {
+            unreportedGone = 0;
+            set.leaseWeeder.noteGone(GONE_PER_REPORT);
+        }
+    }
+
+    private boolean mayBeListed(long lease) {
+        return lease != 0 && lease != unlisted[slotOf(lease)];
+    }
+
+    long listed() {
+        return listed;
+    }
+
+    /** The names of its row lists, among others that {@link #tidy} passes over. */
+    long[] names() {
+        long[] names = new long[blocks.size()];
+        Long2LongHashMap.KeyIterator keys = blocks.keySet().iterator();
+        Arrays.setAll(names, _ -> keys.nextValue());
+        return names;
+    }
+
+    /**
+     * Weeds a row list, and gives back the room that it no longer needs. Returns how many addresses it had.
+     *
+     * @param caller the allocator of the calling thread
+     */
+    int tidy(long name, Allocator caller) {
+        long rowList = blocks.get(name);
+        if (rowList <= 0) {
+            return 0;
+        }
+        int before = Block.valueLength(rowList);
+        int count = weed(rowList, name >>> PART_BITS, NONE);
+        if (count == 0) {
+            free(blocks.remove(name), caller);
+        } else if (2 * roomFor(count) <= capacity(rowList)) {
+            free(rowList, caller);
+            fill(create(name, roomFor(count), caller), kept, count);
+        } else {
+            fill(rowList, kept, count);
+        }
+        return before;
     }
 
     /** Adds the rows that have been enrolled with these row lists or others. Among many leases each row list is a cache miss, and here those overlap. */
@@ -181,7 +242,7 @@ final class LeaseRowIndex {
         for (int part = lastPart(lease); part >= 0; part--) {
             long rowList = blocks.remove(name(lease, part));
             if (rowList > 0) {
-                freer.free(rowList);
+                free(rowList, freer);
             }
         }
     }
@@ -205,12 +266,12 @@ final class LeaseRowIndex {
             rowList = blocks.get(name(lease, part));
         }
         if (rowList == NONE) {
-            rowList = create(lease, part, FEWEST_ADDRESSES);
+            rowList = create(name(lease, part), FEWEST_ADDRESSES, allocator);
         }
         int count = Block.valueLength(rowList);
         if (count < capacity(rowList)) {
             Memory.putLong(cell(rowList, count), address);
-            Block.setLengths(rowList, 0, count + 1);
+            setCount(rowList, count + 1);
         } else {
             renew(lease, part, rowList, address);
         }
@@ -219,7 +280,7 @@ final class LeaseRowIndex {
     /** Replaces a full row list with one that has its live addresses, one more, and room. */
     private void renew(long lease, int part, long full, long address) {
         int count = weed(full, lease, address);
-        int wanted = FEWEST_ADDRESSES + count * 7 / 4;
+        int wanted = roomFor(count);
         long rows = part == 0 ? count : (long) count * PARTS;
         if ((part > 0 && wanted > MOST_ADDRESSES)
                 || (rows >= UNLISTED_ROWS && rows * UNLISTED_DIVISOR >= set.totalRows())) {
@@ -227,9 +288,9 @@ final class LeaseRowIndex {
             blocks.put(name(lease, 0), UNLISTED);
             return;
         }
-        allocator.free(full);
+        free(full, allocator);
         if (wanted <= MOST_ADDRESSES) {
-            fill(create(lease, part, wanted), kept, count);
+            fill(create(name(lease, part), wanted, allocator), kept, count);
             return;
         }
         blocks.put(name(lease, 0), SPLIT);
@@ -238,7 +299,7 @@ final class LeaseRowIndex {
         }
     }
 
-    /** Leaves the live addresses, and the new one, in {@link #kept}, each once and in their order. Returns how many. */
+    /** Leaves the live addresses, and the new one unless it is {@link #NONE}, in {@link #kept}, each once and in their order. Returns how many. */
     private int weed(long rowList, long lease, long added) {
         int count = Block.valueLength(rowList);
         int slots = Integer.highestOneBit(count + 1) * 4;
@@ -256,7 +317,7 @@ final class LeaseRowIndex {
         int live = 0;
         for (int i = 0; i <= count; i++) {
             long address = i == count ? added : Memory.getLong(cell(rowList, i));
-            if (tableOfLive(address, lease) != null && isFirstSight(address, slots)) {
+            if (address != NONE && tableOfLive(address, lease) != null && isFirstSight(address, slots)) {
                 kept[live++] = address;
             }
         }
@@ -281,7 +342,7 @@ final class LeaseRowIndex {
             if (table == null) {
                 int last = Block.valueLength(rowList) - 1;
                 Memory.putLong(cell(rowList, i), Memory.getLong(cell(rowList, last)));
-                Block.setLengths(rowList, 0, last);
+                setCount(rowList, last);
             }
             if (table == null ? ++passed == MOST_PASSED : !visitRow(table, row, visitor)) {
                 return false;
@@ -303,18 +364,32 @@ final class LeaseRowIndex {
         return Block.kind(block) == Block.ROW && leaseOf(block) == lease ? set.live(Block.owner(block)) : null;
     }
 
-    private long create(long lease, int part, int capacity) {
+    private static int roomFor(int count) {
+        return FEWEST_ADDRESSES + count * 7 / 4;
+    }
+
+    private long create(long name, int capacity, Allocator caller) {
         long rowList =
-                allocator.allocate(Block.INDEX, set.leaseRowsOwner, SizeClass.of(ADDRESSES + capacity * Long.BYTES));
-        Memory.putLong(rowList + NAME, name(lease, part));
-        blocks.put(name(lease, part), rowList);
+                caller.allocate(Block.INDEX, set.leaseRowsOwner, SizeClass.of(ADDRESSES + capacity * Long.BYTES));
+        Memory.putLong(rowList + NAME, name);
+        blocks.put(name, rowList);
         return rowList;
     }
 
-    private static void fill(long rowList, long[] addresses, int count) {
+    private void free(long rowList, Allocator caller) {
+        setCount(rowList, 0);
+        caller.free(rowList);
+    }
+
+    private void fill(long rowList, long[] addresses, int count) {
         for (int i = 0; i < count; i++) {
             Memory.putLong(cell(rowList, i), addresses[i]);
         }
+        setCount(rowList, count);
+    }
+
+    private void setCount(long rowList, int count) {
+        listed += count - Block.valueLength(rowList);
         Block.setLengths(rowList, 0, count);
     }
 

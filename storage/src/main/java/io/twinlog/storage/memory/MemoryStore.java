@@ -114,7 +114,11 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
     /** Whether {@link #maintain} has work to do. Any thread may ask at any time. */
     @Override
     public boolean needsMaintenance() {
-        return (tables.hasOverdueSplits || trimmer.hasWork() || !tables.leasesToForget.isEmpty() || compactor.hasWork())
+        return (tables.hasOverdueSplits
+                        || trimmer.hasWork()
+                        || !tables.leasesToForget.isEmpty()
+                        || tables.leaseWeeder.hasWork()
+                        || compactor.hasWork())
                 && !tables.isClosed();
     }
 
@@ -130,6 +134,7 @@ public final class MemoryStore implements SharedStore, AutoCloseable {
         for (Long lease = tables.leasesToForget.poll(); lease != null; lease = tables.leasesToForget.poll()) {
             tables.forgetLease(lease);
         }
+        tables.weedLeaseRows();
         trimmer.step();
         compactor.step();
         return needsMaintenance();

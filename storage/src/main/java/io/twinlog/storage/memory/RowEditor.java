@@ -53,6 +53,7 @@ final class RowEditor {
         long keyHash = RowHash.ofKey(key.array(), key.offset(), key.length());
         allocator.counters.addRows(table.owner, -1, -RowHash.of(keyHash, RowLayout.appendAndHashValue(row, old)));
         takeOut(table, hash, row);
+        allocator.leaseRows.noteGone(row);
         RowLayout.free(allocator, row);
         return old.size() - oldAt;
     }
@@ -95,6 +96,7 @@ final class RowEditor {
     void replaceRow(MemoryTable table, int hash, long oldRow, long row) {
         swap(table, hash, oldRow, row);
         if (oldRow != 0) {
+            allocator.leaseRows.noteGone(oldRow);
             RowLayout.free(allocator, oldRow);
         }
         if (row != 0) {

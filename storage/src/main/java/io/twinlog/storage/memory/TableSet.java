@@ -27,6 +27,8 @@ final class TableSet {
 
     final Queue<Long> leasesToForget = new ConcurrentLinkedQueue<>();
 
+    final LeaseWeeder leaseWeeder = new LeaseWeeder();
+
     private final LeaseWalk leaseWalk = new LeaseWalk(heap);
 
     private final AtomicLong reportedBytes = new AtomicLong();
@@ -72,6 +74,9 @@ final class TableSet {
         for (Allocator allocator : allocators) {
             // The error that was small beside this table may not be small beside the rest.
             reportBytes(allocator.counters, true);
+        }
+        if (leaseRowsOwner >= 0 && table.indexed == null) {
+            leaseWeeder.noteGone(total(table.owner, TableCounters.ROWS));
         }
         table.retired = true;
         tables[table.owner] = null;
@@ -193,6 +198,12 @@ final class TableSet {
         completeLeaseRows();
         for (Allocator allocator : allocators) {
             allocator.leaseRows.forget(lease, ownersAllocator);
+        }
+    }
+
+    void weedLeaseRows() {
+        if (leaseWeeder.hasWork()) {
+            leaseWeeder.step(allocators);
         }
     }
 

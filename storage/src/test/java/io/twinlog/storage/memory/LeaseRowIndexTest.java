@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseRowIndexTest {
     private final MemoryStore store = new MemoryStore(1);
@@ -92,6 +94,41 @@ class LeaseRowIndexTest {
 
         assertThat(store.usedBytes()).isLessThan(before + 1000);
         assertEmptiedExactly(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "released", "grown", "dropped"})
+    void theListsOfIdleLeasesShrinkWithTheirRows(String fate) {
+        MemoryTable other = store.createHashed();
+        int leases = 100;
+        int rows = 2000;
+        for (int lease = 1; lease <= leases; lease++) {
+            put(store.access(), lease, lease, 0);
+            for (int row = 0; row < rows; row++) {
+                other.put(keyOf(lease * rows + row), new byte[] {(byte) lease}, 0, 1, new ByteSink());
+            }
+        }
+        assertThat(host.usedBytes()).isGreaterThan((long) leases * rows * Long.BYTES);
+
+        byte[] unleased = new byte[fate.equals("grown") ? 100 : 1];
+        for (int key = rows; key < (leases + 1) * rows && !fate.equals("dropped"); key++) {
+            if (fate.equals("deleted")) {
+                store.access().remove(other, keyOf(key), new ByteSink());
+            } else {
+                other.put(keyOf(key), unleased, 0, unleased.length, new ByteSink());
+            }
+        }
+        if (fate.equals("dropped")) {
+            store.drop(other);
+        }
+        while (store.needsMaintenance()) {
+            var _ = store.maintain();
+        }
+
+        assertThat(host.usedBytes()).isLessThan(leases * 200L);
+        for (int lease = 1; lease <= leases; lease++) {
+            assertEmptiedExactly(lease);
+        }
     }
 
     @Test
