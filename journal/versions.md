@@ -21,6 +21,8 @@ A version stays a place in the memory log, and only the epoch and the position t
 - **A watch's cursors are made in the client**, from the disk indexes that changes and the start of a watch already had. So they work at feature level 6 too. The price is that they are exact only for the rows that were watched.
 - **The earliest position** is one above the memory log's committed position when the commit entered the disk log. The commit held all its locks by then, so earlier writes of its rows are below that, and it was published no sooner, so later writes are above it. Moved commits get rising ones in the order of the disk log.
 
+Release 0.9 changed two of these. [A bound has no token](bugs/a-moved-commit-outranks-later-writes.md#no-number-is-right), and [nodes give watches their cursors](bugs/a-watch-repeats-a-commit-from-before-its-start.md).
+
 ## Why a bound has two numbers
 
 No one number is right for both uses of a lost position. A mirror, a watch or a restore that has reached a write's version must have the write, which needs a number that is not too low. A fence needs one that is not too high. `version()` stays the upper one, because every record of 0.7.0 has that.

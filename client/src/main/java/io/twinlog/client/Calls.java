@@ -69,7 +69,7 @@ record Calls(
         return new Calls(client, timeoutNanos, epoch, node, Call.Terms.ALWAYS, room);
     }
 
-    private static boolean holds(BooleanSupplier condition) {
+    private boolean holds(BooleanSupplier condition) {
         try {
             return condition.getAsBoolean();
         } catch (Throwable mistake) {
@@ -171,10 +171,13 @@ record Calls(
     }
 
     /** An application's mistake in a callback must not break the client for its other calls. */
-    static void report(Throwable error) {
-        Thread thread = Thread.currentThread();
+    void report(Throwable error) {
+        report(driver(), error);
+    }
+
+    static void report(Driver driver, Throwable error) {
         try {
-            thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+            driver.report(error);
         } catch (Throwable ofTheHandler) {
             // The JVM ignores these too.
         }

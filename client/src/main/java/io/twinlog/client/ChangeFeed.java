@@ -70,9 +70,7 @@ final class ChangeFeed implements Watch.Source {
         return reader.readPage(now).exceptionallyCompose(this::unlessDropped).thenApply(empty -> {
             begunUnder = calls.core().catalog().newest();
             Version start = after == null ? now : after;
-            if (start.diskIndex() != 0) {
-                reader.notePublished(start, start.diskIndex());
-            }
+            reader.notePublished(start, start.diskIndex());
             reader.noteNode(empty.seen());
             reader.through = start;
             followingUntil = calls.timing().now() + LONGEST_SILENCE;
@@ -163,7 +161,7 @@ final class ChangeFeed implements Watch.Source {
 
     private void onFailure(Throwable error) {
         if (!(error instanceof TwinlogException)) {
-            Calls.report(error);
+            calls.report(error);
         }
         if (error instanceof TwinlogException cause && !isPassing(cause)) {
             if (cause.code() == ErrorCode.NO_SUCH_TABLE) {

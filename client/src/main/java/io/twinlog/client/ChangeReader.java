@@ -84,13 +84,6 @@ final class ChangeReader {
         }
     }
 
-    /** A version that the listener has reached, in the form from which another watch goes on exactly. */
-    Version cursorAt(Version reached) {
-        return reached.epoch() == through.epoch() && !reached.isBound()
-                ? reached.withCounterpart(lastDiskIndex)
-                : reached;
-    }
-
     /** A node of another history with the same epoch does not count. */
     void noteNode(HistoryPosition published) {
         boolean isFurther = published.history().equals(seen.history()) && published.diskIndex() > seen.diskIndex();

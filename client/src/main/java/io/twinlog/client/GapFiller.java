@@ -105,7 +105,7 @@ final class GapFiller implements Subscription.Listener {
                 pass(batch, names, shared, finished);
             } catch (RuntimeException | OutOfMemoryError error) {
                 // The subscription has moved on, and will not bring the batch again.
-                Calls.report(error);
+                reader.calls.report(error);
                 finished.run();
                 fill(batch.through());
             }
@@ -121,11 +121,12 @@ final class GapFiller implements Subscription.Listener {
             return;
         }
         List<Reply.Change> changes = batch.changes();
-        long diskIndex = changes.isEmpty() ? 0 : changes.get(changes.size() - 1).diskIndex();
-        Version cursor = diskIndex == 0
-                ? reader.cursorAt(batch.through())
-                : batch.through().withCounterpart(diskIndex);
-        Version told = isInChangeLog() ? cursor : batch.through();
+        Reply.Change last = changes.isEmpty() ? null : changes.get(changes.size() - 1);
+        long diskIndex = Math.max(batch.through().diskIndex(), last == null ? 0 : last.diskIndex());
+        // A node of release 0.8 gives no cursor, and the last change says nothing of later commits of other rows.
+        Version told = last != null && last.position() == batch.through().position()
+                ? batch.through().withCounterpart(diskIndex)
+                : batch.through();
         next.onChanges(new Reply.Changes(batch.sequence(), batch.tableId(), changes, told), names, shared, finished);
         reader.through = batch.through();
         if (diskIndex != 0) {
@@ -262,7 +263,7 @@ final class GapFiller implements Subscription.Listener {
                 step.run();
             }
         } catch (RuntimeException | OutOfMemoryError error) {
-            Calls.report(error);
+            reader.calls.report(error);
             onFailure(until, error);
         }
     }

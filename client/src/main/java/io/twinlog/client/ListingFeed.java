@@ -2,6 +2,7 @@ package io.twinlog.client;
 
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +34,9 @@ final class ListingFeed implements Watch.Source {
         Version last = Version.ZERO;
         boolean isListed;
 
+        /** It is complete before the first event. */
+        CompletableFuture<Watch> changes = new CompletableFuture<>();
+
         boolean had(WatchEvent.Change change) {
             Map.Entry<byte[], Version> page =
                     pages.ceilingEntry(change.row().stored().key());
@@ -41,13 +46,14 @@ final class ListingFeed implements Watch.Source {
 
     private final Calls opening;
     private final Calls calls;
-    private final Table table;
-    private final Scan scan;
+    private final boolean isOnDisk;
+    private final Scan.Origin origin;
     private final WatchedRows rows;
     private final Mailbox mailbox;
     private final PresentRows present;
     private final Watch watch;
 
+    private Scan scan;
     private Listing listing = new Listing();
     private long epoch;
     private int failures;
@@ -66,7 +72,8 @@ final class ListingFeed implements Watch.Source {
             Watch watch) {
         this.opening = opening;
         this.calls = opening.inEpoch(0).regardless();
-        this.table = table;
+        this.isOnDisk = table.definition().storage() == Storage.DISK;
+        this.origin = Objects.requireNonNull(scan.origin());
         this.scan = scan;
         this.rows = rows;
         this.mailbox = mailbox;
@@ -76,7 +83,11 @@ final class ListingFeed implements Watch.Source {
 
     @Override
     public void start() {
-        mailbox.execute(() -> fetch(scan));
+        inTurn(() -> fetch(scan));
+    }
+
+    private void inTurn(Runnable step) {
+        mailbox.execute(() -> watch.guard(step));
     }
 
     private void fetch(Scan next) {
@@ -90,11 +101,10 @@ final class ListingFeed implements Watch.Source {
         var unused = answer.whenCompleteAsync(
                 (result, error) -> {
                     isFailing = error != null;
-                    if (error == null) {
-                        then.accept(result);
-                    } else {
-                        onFailure(TwinlogException.unwrap(error), again);
-                    }
+                    watch.guard(
+                            error == null
+                                    ? () -> then.accept(result)
+                                    : () -> onFailure(TwinlogException.unwrap(error), again));
                 },
                 mailbox);
     }
@@ -107,15 +117,39 @@ final class ListingFeed implements Watch.Source {
         } else if (error instanceof TwinlogException.WrongEpoch) {
             listAgain();
         } else if (ChangeFeed.isPassing(error)) {
-            calls.driver()
-                    .execute(() -> calls.driver()
-                            .scheduleBeyondClose(calls.timing().backoff(failures++), () -> mailbox.execute(again)));
+            later(again);
+        } else if (!(error instanceof TwinlogException cause)) {
+            throw new IllegalStateException(error);
+        } else if (MirrorFeed.MISNAMED.contains(cause.code())) {
+            later(this::listUnderNewNames);
+        } else if (cause.code() == ErrorCode.NO_SUCH_TABLE) {
+            watch.endWithGap(cause);
         } else {
-            watch.tell(new WatchEvent.Ended(
-                    error instanceof TwinlogException cause
-                            ? cause
-                            : TwinlogException.of(ErrorCode.INTERNAL, error.toString())));
+            watch.tell(new WatchEvent.Ended(cause));
         }
+    }
+
+    private void later(Runnable step) {
+        long pause = calls.timing().backoff(failures++);
+        calls.driver().execute(() -> calls.driver().scheduleBeyondClose(pause, () -> inTurn(step)));
+    }
+
+    private void listUnderNewNames() {
+        whenDone(
+                new Tables(calls)
+                        .schemaAsync()
+                        .thenApply(schema -> TwinlogException.translating(() -> {
+                            Table table = schema.table(origin.table());
+                            origin.checkTable(table.id(), schema);
+                            return table;
+                        })),
+                table -> {
+                    scan = rows.scanUnder(table)
+                            .limit(scan.limit())
+                            .withOrigin(Scan.Origin.of(table, origin.madeIn(), null, 0));
+                    listAgain();
+                },
+                this::listUnderNewNames);
     }
 
     /** A page counts as unread changes do, since its listener may block. */
@@ -151,7 +185,7 @@ final class ListingFeed implements Watch.Source {
         Version first = listing.first;
         listing.last = version;
         if (!page.rows().isEmpty()) {
-            safely(() -> present.onRows(page.rows()));
+            watch.callListener(() -> present.onRows(page.rows()));
         }
         if (page.more()) {
             whenDone(CompletableFuture.completedFuture(page).thenApply(full -> full.next(asked)), this::goOn, () -> {});
@@ -171,20 +205,26 @@ final class ListingFeed implements Watch.Source {
     }
 
     private void begin(Version version) {
+        Version epochStart = new Version(version.epoch(), 0);
         if (epoch == 0) {
             watch.onStarted(version);
+        } else if (version.epoch() == epoch) {
+            watch.tell(new WatchEvent.Gap(version));
+        } else if (isOnDisk) {
+            // The gap comes first, or a reader that resumes after the reset would never hear of it.
+            watch.tell(new WatchEvent.Gap(epochStart));
+            watch.tell(new WatchEvent.Reset(epochStart));
         } else {
-            if (version.epoch() != epoch) {
-                safely(() -> watch.tell(new WatchEvent.Reset(new Version(version.epoch(), 0))));
-            }
-            safely(() -> watch.tell(new WatchEvent.Gap(version)));
+            watch.tell(new WatchEvent.Reset(epochStart));
+            watch.tell(new WatchEvent.Gap(version));
         }
         epoch = version.epoch();
     }
 
     private void follow(Listing of, Version after) {
+        of.changes = Watch.open(calls, rows, after, mailbox, event -> watch.guard(() -> onEvent(of, event)));
         whenDone(
-                Watch.open(calls, table.name(), rows, after, mailbox, event -> onEvent(of, event)),
+                of.changes,
                 opened -> {
                     if (of == listing) {
                         changes = opened;
@@ -204,6 +244,9 @@ final class ListingFeed implements Watch.Source {
         } else if (event instanceof WatchEvent.Gap || (event instanceof WatchEvent.Reset && !of.isListed)) {
             listAgain();
         } else {
+            if (event instanceof WatchEvent.Ended) {
+                Objects.requireNonNull(of.changes.getNow(null)).droppedAt().ifPresent(watch::onDropped);
+            }
             epoch = event instanceof WatchEvent.Reset reset ? reset.start().epoch() : epoch;
             watch.tell(event);
         }
@@ -218,7 +261,7 @@ final class ListingFeed implements Watch.Source {
         List<WatchEvent.Change> news = new ArrayList<>(batch.changes());
         news.removeIf(listing::had);
         if (!news.isEmpty()) {
-            safely(() -> watch.tell(new WatchEvent.Changes(news, batch.through())));
+            watch.tell(new WatchEvent.Changes(news, batch.through()));
         }
         onThrough(batch.through());
     }
@@ -227,7 +270,7 @@ final class ListingFeed implements Watch.Source {
         if (through.compareTo(listing.last) >= 0) {
             listing.isListed = true;
             listing.pages.clear();
-            safely(() -> present.onListed(through));
+            watch.callListener(() -> present.onListed(through));
         }
     }
 
@@ -236,17 +279,6 @@ final class ListingFeed implements Watch.Source {
         closeChanges();
         listing = new Listing();
         fetch(scan);
-    }
-
-    /** A listener that throws must not stop the feed. */
-    private void safely(Runnable call) {
-        try {
-            if (!stopped && !watch.isClosed()) {
-                call.run();
-            }
-        } catch (RuntimeException | Error error) {
-            Calls.report(error);
-        }
     }
 
     private void closeChanges() {

@@ -26,7 +26,7 @@ final class Mailbox implements Executor {
                 driver.offload(drain);
             } catch (OutOfMemoryError full) {
                 draining.set(false);
-                Calls.report(full);
+                Calls.report(driver, full);
             }
         }
     }
@@ -37,7 +37,7 @@ final class Mailbox implements Executor {
                 try {
                     event.run();
                 } catch (Throwable e) {
-                    Calls.report(e);
+                    Calls.report(driver, e);
                 }
             }
             draining.set(false);

@@ -1,7 +1,9 @@
 package io.twinlog.client;
 
 import io.twinlog.client.internal.Decoding;
+import io.twinlog.client.internal.PageQuota;
 import io.twinlog.client.internal.Subscription;
+import io.twinlog.client.internal.Timing;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Schema;
@@ -12,31 +14,52 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a watch of several memory tables from a subscription to each. It holds a change until every table has got that far, so
  * each transaction comes whole and in order. It works on the event thread.
+ *
+ * <p>Each batch is charged from its arrival until the listener has had it, and one that finds no room is left with the nodes. Watches
+ * that each held a part of a transaction could fill the room and wait for each other. So a feed that cannot take a batch which
+ * it needs gives up all that it holds, and asks again once there is room for all of it.
  */
 final class MergedFeed implements Watch.Source {
     /** A table that is ahead of the others by more than its part of this is paused. */
     private static final long MOST_HELD_BYTES = 8 << 20;
 
-    private record Held(Version version, Reply.Change change, int tableId, Schema names, long bytes) {}
+    private static final long ROOM_POLL = 20 * Timing.MS;
 
-    private record Charge(Version through, Runnable release) {}
+    private record Held(Version version, Reply.Change change, int tableId, Schema names) {}
+
+    /** The room of the batch that has the changes after one version, up to another. */
+    private record Charge(Version after, Version through, long bytes, Runnable release) {}
 
     private final Calls calls;
     private final Mailbox mailbox;
     private final Watch watch;
     private final List<Part> parts = new ArrayList<>();
 
+    /** Of the batches that have left their parts, and that the listener has yet to finish with. */
+    private final AtomicLong unheardBytes = new AtomicLong();
+
+    /** The version in the last event, if that has no changes, until the listener gets it. */
+    private AtomicReference<@Nullable Version> progress = new AtomicReference<>();
+
     /** The listener needs nothing up to here. */
     private Version told = Version.ZERO;
 
+    /** For the first batches of the parts that had to wait. It is kept until they have all come. */
+    private PageQuota.@Nullable Reserve reserve;
+
+    private boolean awaitsRoom;
     private boolean started;
-    private boolean ended;
+    private volatile boolean ended;
 
     MergedFeed(Calls calls, List<String> tables, @Nullable Version after, Mailbox mailbox, Watch watch) {
         this.calls = calls;
@@ -64,12 +87,18 @@ final class MergedFeed implements Watch.Source {
         for (Part part : parts) {
             part.takeThrough(told, new ArrayList<>());
             if (part.end != null && part.through.compareTo(told) <= 0) {
+                if (part.droppedAt != null && part.droppedAt.compareTo(told) > 0) {
+                    watch.onDropped(part.droppedAt);
+                }
                 end(TwinlogException.of(part.end));
                 return;
             }
         }
         parts.forEach(Part::releaseTold);
         parts.forEach(Part::resumeIfDrained);
+        if (parts.stream().allMatch(part -> part.neededBytes == 0)) {
+            giveBackReserve();
+        }
     }
 
     private void tellThrough(Version through) {
@@ -80,7 +109,13 @@ final class MergedFeed implements Watch.Source {
         }
         due.sort(Comparator.comparing(Held::version));
         told = through;
-        mailbox.execute(() -> watch.tell(decode(due, through)));
+        if (!due.isEmpty()) {
+            tell(() -> decode(due, through));
+        } else if (progress.getAndUpdate(unheard -> unheard == null ? null : through) == null) {
+            AtomicReference<@Nullable Version> latest = new AtomicReference<>(through);
+            tell(() -> new WatchEvent.Changes(new ArrayList<>(), Objects.requireNonNull(latest.getAndSet(null))));
+            progress = latest;
+        }
     }
 
     private WatchEvent decode(List<Held> due, Version through) {
@@ -95,25 +130,57 @@ final class MergedFeed implements Watch.Source {
             }
             return new WatchEvent.Changes(changes, through);
         } catch (OutOfMemoryError full) {
-            Calls.report(full);
+            calls.report(full);
             return new WatchEvent.Gap(through);
         }
     }
 
-    private void tell(WatchEvent event) {
+    private void tell(Supplier<WatchEvent> event) {
         if (!ended) {
-            mailbox.execute(() -> watch.tell(event));
+            progress = new AtomicReference<>();
+            mailbox.execute(() -> watch.guard(() -> watch.tell(event.get())));
         }
     }
 
     private void end(TwinlogException cause) {
         if (started) {
-            tell(new WatchEvent.Ended(cause));
+            tell(() -> new WatchEvent.Ended(cause));
         } else {
             watch.refuse(cause);
         }
         ended = true;
         calls.driver().execute(this::stop);
+    }
+
+    private void giveUpHeldAndAwaitRoom() {
+        giveBackReserve();
+        parts.forEach(Part::giveUpHeld);
+        if (!awaitsRoom) {
+            awaitsRoom = true;
+            mailbox.execute(() -> calls.driver().execute(this::resumeWithRoom));
+        }
+    }
+
+    private void resumeWithRoom() {
+        if (ended) {
+            return;
+        }
+        long bytes = parts.stream().mapToLong(part -> part.neededBytes).sum();
+        PageQuota pages = calls.core().pages();
+        reserve = pages.mayAskAgain(bytes) ? pages.reserve(bytes).orElse(null) : null;
+        if (reserve == null) {
+            calls.driver().schedule(ROOM_POLL, this::resumeWithRoom);
+        } else {
+            awaitsRoom = false;
+            parts.forEach(Part::resumeIfDrained);
+        }
+    }
+
+    private void giveBackReserve() {
+        if (reserve != null) {
+            reserve.giveBackTheRest();
+            reserve = null;
+        }
     }
 
     @Override
@@ -123,17 +190,17 @@ final class MergedFeed implements Watch.Source {
 
     @Override
     public boolean isPaused() {
-        return parts.stream().anyMatch(part -> part.isAhead || part.subscription.awaitsRoom());
+        return !ended && parts.stream().anyMatch(part -> part.subscription.awaitsRoom());
     }
 
     @Override
     public void stop() {
         ended = true;
+        giveBackReserve();
         for (Part part : parts) {
             calls.core().watches().cancel(part.subscription);
             part.held.clear();
             part.releaseTold();
-            part.isAhead = false;
         }
     }
 
@@ -146,16 +213,28 @@ final class MergedFeed implements Watch.Source {
         final List<Runnable> early = new ArrayList<>();
 
         long heldBytes;
-        volatile boolean isAhead;
+
+        /** The weight of its next batch, if that found no room or was given up. */
+        long neededBytes;
+
         Version through = Version.ZERO;
+
+        /** The room of the batch that is about to come. */
+        @Nullable
+        Runnable paid;
+
+        long paidBytes;
 
         @Nullable
         Version start;
 
+        @Nullable
+        Version droppedAt;
+
         Reply.@Nullable Failed end;
 
         Part(String table, @Nullable Version after) {
-            subscription = new Subscription(table, List.of(), after, calls.terms(), true, this);
+            subscription = new Subscription(table, List.of(), after, calls.terms(), true, this).paidFor(this::pay);
         }
 
         @Override
@@ -174,58 +253,93 @@ final class MergedFeed implements Watch.Source {
             }
         }
 
-        @Override
-        public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
-            List<Held> more = new ArrayList<>();
-            for (Reply.Change change : batch.changes()) {
-                Version version = new Version(batch.through().epoch(), change.position(), change.diskIndex());
-                more.add(new Held(version, change, batch.tableId(), names, Reply.Changes.heapBytes(List.of(change))));
+        private boolean pay(long bytes) {
+            paid = ended || awaitsRoom ? null : roomFor(bytes).orElse(null);
+            paidBytes = bytes;
+            neededBytes = paid == null && charges.isEmpty() ? bytes : 0;
+            if (neededBytes > 0 && !ended) {
+                giveUpHeldAndAwaitRoom();
             }
-            held.addAll(more);
-            long bytes = more.stream().mapToLong(Held::bytes).sum();
-            heldBytes += bytes;
-            through = batch.through();
-            advance();
-            if (!held.isEmpty() && !ended && (heldBytes > MOST_HELD_BYTES / parts.size() || !charge(bytes))) {
-                isAhead = true;
-                calls.core().watches().cancel(subscription);
-            }
-            // A slow listener thus pauses the subscriptions.
-            mailbox.execute(finished);
+            return paid != null;
         }
 
-        /** For the last batch. Returns false if there is no room. */
-        private boolean charge(long bytes) {
-            Optional<Runnable> release = calls.core().pages().holdIfPlenty(bytes);
-            release.ifPresent(room -> charges.add(new Charge(through, room)));
-            return release.isPresent();
+        private Optional<Runnable> roomFor(long bytes) {
+            PageQuota pages = calls.core().pages();
+            if (!charges.isEmpty()) {
+                return heldBytes + bytes > MOST_HELD_BYTES / parts.size()
+                        ? Optional.empty()
+                        : pages.hold(heldBytes + unheardBytes.get(), bytes);
+            }
+            Optional<Runnable> reserved = reserve == null || neededBytes == 0 ? Optional.empty() : reserve.take(bytes);
+            return reserved.or(() -> pages.hold(unheardBytes.get(), bytes));
+        }
+
+        @Override
+        public void onChanges(Reply.Changes batch, Schema names, Decoding shared, Runnable finished) {
+            finished.run();
+            if (paid != null) {
+                charges.add(new Charge(through, batch.through(), paidBytes, paid));
+                heldBytes += paidBytes;
+                paid = null;
+            }
+            held.addAll(batch.changes().stream()
+                    .map(change -> new Held(
+                            new Version(batch.through().epoch(), change.position(), change.diskIndex()),
+                            change,
+                            batch.tableId(),
+                            names))
+                    .toList());
+            through = batch.through();
+            advance();
         }
 
         /** The room is free once the listener has had what it was told. */
         void releaseTold() {
             while (!charges.isEmpty() && (ended || charges.getFirst().through.compareTo(told) <= 0)) {
-                mailbox.execute(charges.removeFirst().release);
+                releaseFirst();
             }
+        }
+
+        private void releaseFirst() {
+            Charge charge = charges.removeFirst();
+            heldBytes -= charge.bytes;
+            unheardBytes.addAndGet(charge.bytes);
+            mailbox.execute(() -> {
+                unheardBytes.addAndGet(-charge.bytes);
+                charge.release.run();
+            });
+        }
+
+        void giveUpHeld() {
+            if (charges.isEmpty()) {
+                return;
+            }
+            neededBytes = charges.getFirst().bytes;
+            through = Collections.min(List.of(through, Collections.max(List.of(told, charges.getFirst().after))));
+            held.clear();
+            while (!charges.isEmpty()) {
+                releaseFirst();
+            }
+            end = null;
+            calls.core().watches().holdBack(subscription);
         }
 
         void takeThrough(Version version, List<Held> taken) {
             while (!held.isEmpty() && held.getFirst().version.compareTo(version) <= 0) {
-                heldBytes -= held.getFirst().bytes;
                 taken.add(held.removeFirst());
             }
         }
 
         void resumeIfDrained() {
-            if (isAhead && held.isEmpty()) {
-                isAhead = false;
-                calls.core().watch(subscription);
+            if (subscription.awaitsRoom() && charges.isEmpty() && !awaitsRoom) {
+                calls.core().watches().resume(subscription, through);
             }
         }
 
         @Override
         public void onReset(Version epochStart) {
             if (epochStart.compareTo(through) < 0) {
-                tell(new WatchEvent.Reset(epochStart));
+                tell(() -> new WatchEvent.Reset(epochStart));
                 end(TwinlogException.of(
                         ErrorCode.WRONG_EPOCH, "the cluster's disks went back, and it has used this epoch again"));
             } else {
@@ -240,6 +354,7 @@ final class MergedFeed implements Watch.Source {
 
         /** One table's loss is every table's, since a transaction comes whole or not at all. */
         private void skipTo(Version version, WatchEvent loss) {
+            neededBytes = 0;
             if (!started) {
                 early.add(() -> announce(version, loss));
                 through = version;
@@ -249,7 +364,8 @@ final class MergedFeed implements Watch.Source {
             boolean precedesEnd = loss instanceof WatchEvent.Gap && version.equals(through);
             through = version;
             if (precedesEnd && version.compareTo(told) <= 0) {
-                tell(new WatchEvent.Gap(told));
+                WatchEvent gap = new WatchEvent.Gap(told);
+                tell(() -> gap);
             }
             announce(version, loss);
             advance();
@@ -258,8 +374,13 @@ final class MergedFeed implements Watch.Source {
         private void announce(Version version, WatchEvent loss) {
             if (version.compareTo(told) > 0) {
                 told = version;
-                tell(loss);
+                tell(() -> loss);
             }
+        }
+
+        @Override
+        public void onDropped(Version at) {
+            droppedAt = at;
         }
 
         @Override

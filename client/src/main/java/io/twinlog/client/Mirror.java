@@ -8,9 +8,12 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
+import java.util.AbstractCollection;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Spliterator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +75,11 @@ public final class Mirror implements AutoCloseable {
         return usableRows().map(copy -> copy.get(key));
     }
 
-    /** The rows whose leading key columns have these values, in no promised order. Each pass over them shows one moment. */
+    /** The rows whose leading key columns have these values, in no promised order. Each pass over them is a look-up, and shows one moment. */
     public Collection<Row> withPrefix(List<Value> leading) {
-        return usableRows().map(copy -> copy.withPrefix(leading)).orElse(List.of());
+        View view = new View(List.copyOf(leading));
+        var unused = view.now();
+        return view;
     }
 
     public Collection<Row> rows() {
@@ -192,6 +197,44 @@ public final class Mirror implements AutoCloseable {
         } else {
             Schema newest = calls.core().catalog().newest();
             newest.find(name).ifPresent(table -> follow(table, newest));
+        }
+    }
+
+    /** It asks for the copy at each use, since a reset or a gap replaces that. */
+    private final class View extends AbstractCollection<Row> {
+        private final List<Value> leading;
+
+        View(List<Value> leading) {
+            this.leading = leading;
+        }
+
+        Collection<Row> now() {
+            return usableRows().map(copy -> copy.withPrefix(leading)).orElse(List.of());
+        }
+
+        @Override
+        public Iterator<Row> iterator() {
+            return now().iterator();
+        }
+
+        @Override
+        public Spliterator<Row> spliterator() {
+            return now().spliterator();
+        }
+
+        @Override
+        public Object[] toArray() {
+            return now().toArray();
+        }
+
+        @Override
+        public int size() {
+            return now().size();
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return now().isEmpty();
         }
     }
 

@@ -20,7 +20,7 @@ final class MirrorFeed {
     private static final int PAGE_ROWS = 5000;
 
     /** The watch has taken the prefix, so a page gets these errors only if the names in it now mean other columns. */
-    private static final Set<ErrorCode> MISNAMED =
+    static final Set<ErrorCode> MISNAMED =
             Set.of(ErrorCode.NO_SUCH_COLUMN, ErrorCode.WRONG_TYPE, ErrorCode.BAD_REQUEST);
 
     interface Listener {

@@ -48,13 +48,30 @@ public final class Watch implements AutoCloseable {
     private final Calls calls;
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
+
+    /** Null if the listener gets all that the source gives. */
+    private final @Nullable WatchedRows rows;
+
     private final Source source;
     private final CompletableFuture<Watch> started;
     private volatile @Nullable Version droppedAt;
     private volatile Version start = Version.ZERO;
     private volatile boolean closed;
 
+    /** The listener has heard of all up to here. Null before its first event. */
+    private @Nullable Version reached;
+
     private Watch(Calls calls, Mailbox mailbox, Consumer<WatchEvent> listener, Function<Watch, Source> source) {
+        this(calls, mailbox, null, listener, source);
+    }
+
+    private Watch(
+            Calls calls,
+            Mailbox mailbox,
+            @Nullable WatchedRows rows,
+            Consumer<WatchEvent> listener,
+            Function<Watch, Source> source) {
+        this.rows = rows;
         this.calls = calls;
         this.mailbox = mailbox;
         this.listener = listener;
@@ -88,12 +105,14 @@ public final class Watch implements AutoCloseable {
             @Nullable PresentRows present,
             Consumer<WatchEvent> listener) {
         return underSchema(calls, schema -> {
-            Table table = schema.table(scan.table());
-            WatchedRows rows = new WatchedRows(scan, table);
             Mailbox mailbox = new Mailbox(calls.driver());
             if (present == null) {
-                return open(calls, table.name(), rows, after, mailbox, listener);
-            } else if (!table.definition().ordered() && scan.prefix().values().isEmpty()) {
+                return WatchedRows.after(after, scan, schema, calls)
+                        .thenCompose(rows -> open(calls, rows, after, mailbox, listener));
+            }
+            Table table = schema.table(scan.table());
+            WatchedRows rows = new WatchedRows(scan, table);
+            if (!table.definition().ordered() && scan.prefix().values().isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.failure(
                         "table " + table.name() + " was created with ordered set to false, so a"
                                 + " watch that begins with the present rows needs a prefix that fixes column "
@@ -111,32 +130,23 @@ public final class Watch implements AutoCloseable {
     }
 
     static CompletableFuture<Watch> open(
-            Calls calls,
-            String table,
-            WatchedRows rows,
-            @Nullable Version after,
-            Mailbox mailbox,
-            Consumer<WatchEvent> listener) {
-        Command.Watch what = new Command.Watch(table, rows.leading(), after, rows.lastIsStart());
+            Calls calls, WatchedRows rows, @Nullable Version after, Mailbox mailbox, Consumer<WatchEvent> listener) {
+        Command.Watch what = rows.command(after);
         Calls.check(what);
-        Consumer<WatchEvent> sifting = event -> {
-            if (event instanceof WatchEvent.Changes batch) {
-                batch.changes().removeIf(change -> !rows.include(change.row()));
-            }
-            listener.accept(event);
-        };
-        return new Watch(calls, mailbox, sifting, watch -> watch.new Feed(what, false)).begin();
+        return new Watch(calls, mailbox, rows, listener, watch -> watch.new Feed(what, false)).begin();
     }
 
     /** Watches several tables, which are all in memory or all on disk. */
     static CompletableFuture<Watch> open(
-            Calls calls, List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
+            Calls calls, List<String> names, @Nullable Version after, Consumer<WatchEvent> listener) {
+        List<String> tables = names.stream().distinct().toList();
         if (tables.isEmpty()) {
             throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a watch needs a table");
         }
         Mailbox mailbox = new Mailbox(calls.driver());
         return underSchema(calls, schema -> {
             Failure.checkLimit(tables.size(), Limits.TABLES_PER_WATCH, "tables in a watch");
+            tables.forEach(table -> Calls.check(new Command.Watch(table, List.of(), after)));
             boolean inMemory = areInMemory(tables, after, schema);
             Function<Watch, Source> source = watch -> inMemory
                     ? new MergedFeed(calls, tables, after, mailbox, watch)
@@ -177,7 +187,7 @@ public final class Watch implements AutoCloseable {
     }
 
     private CompletableFuture<Watch> begin() {
-        calls.driver().execute(source::start);
+        calls.driver().execute(() -> guard(source::start));
         return started;
     }
 
@@ -187,10 +197,6 @@ public final class Watch implements AutoCloseable {
 
     void refuse(Throwable cause) {
         started.completeExceptionally(cause);
-    }
-
-    boolean isClosed() {
-        return closed;
     }
 
     void onStarted(Version after) {
@@ -230,10 +236,68 @@ public final class Watch implements AutoCloseable {
         calls.driver().execute(source::stop);
     }
 
+    /** Only the mailbox may call it. */
     void tell(WatchEvent event) {
-        if (!closed) {
-            listener.accept(event);
+        guard(() -> {
+            if (rows != null && event instanceof WatchEvent.Changes batch) {
+                if (!batch.changes().stream().allMatch(change -> rows.areOfTheTableOf(change.row()))) {
+                    endWithGap(TwinlogException.of(
+                            ErrorCode.NO_SUCH_TABLE, "the table " + rows.tableName() + " was dropped"));
+                    return;
+                }
+                batch.changes().removeIf(change -> !rows.include(change.row()));
+            }
+            if (event instanceof WatchEvent.Changes batch) {
+                reached = batch.through();
+            } else if (event instanceof WatchEvent.Gap gap) {
+                reached = gap.resumesAfter();
+            } else if (event instanceof WatchEvent.Reset reset) {
+                reached = reset.start();
+            }
+            callListener(() -> listener.accept(event));
+        });
+    }
+
+    /** Ends it where the listener stands, since changes after that were missed. Only the mailbox may call it. */
+    void endWithGap(TwinlogException cause) {
+        tell(new WatchEvent.Gap(reached == null ? start : reached));
+        tell(new WatchEvent.Ended(cause));
+        close();
+    }
+
+    /** A listener that throws must not stop the feed. */
+    void callListener(Runnable call) {
+        try {
+            if (!closed) {
+                call.run();
+            }
+        } catch (RuntimeException | Error mistake) {
+            calls.report(mistake);
         }
+    }
+
+    /** Takes a step of the feed. If that throws, the watch is refused or ends, and so neither hangs nor skips a change in silence. */
+    void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (TwinlogException refusal) {
+            fail(refusal);
+        } catch (RuntimeException bug) {
+            calls.report(bug);
+            fail(TwinlogException.of(ErrorCode.INTERNAL, "the watch failed unexpectedly: " + bug));
+        }
+    }
+
+    private void fail(TwinlogException cause) {
+        boolean owesEnd = !closed && !started.completeExceptionally(cause);
+        close();
+        if (owesEnd) {
+            mailbox.execute(() -> listener.accept(new WatchEvent.Ended(cause)));
+        }
+    }
+
+    void onDropped(Version at) {
+        droppedAt = at;
     }
 
     /** @param waits whether a full heap is waited out */
@@ -246,7 +310,7 @@ public final class Watch implements AutoCloseable {
                 // A listener may reorder its list.
                 return new WatchEvent.Changes(new ArrayList<>(common.changes()), batch.through());
             } catch (OutOfMemoryError full) {
-                Calls.report(full);
+                calls.report(full);
                 if (!waits || closed || calls.core().isClosed()) {
                     return gap;
                 }
@@ -332,7 +396,7 @@ public final class Watch implements AutoCloseable {
             WatchEvent gap = new WatchEvent.Gap(batch.through());
             mailbox.execute(() -> {
                 try {
-                    tell(decodeOr(gap, waits, batch, names, shared));
+                    guard(() -> tell(decodeOr(gap, waits, batch, names, shared)));
                 } finally {
                     finished.run();
                 }
@@ -351,7 +415,7 @@ public final class Watch implements AutoCloseable {
 
         @Override
         public void onDropped(Version at) {
-            droppedAt = at;
+            Watch.this.onDropped(at);
         }
 
         @Override

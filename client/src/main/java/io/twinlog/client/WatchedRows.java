@@ -1,19 +1,27 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Keys;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TopicMatcher;
 import io.twinlog.protocol.Value;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +29,16 @@ import org.jspecify.annotations.Nullable;
  * narrows the stream to what all their keys begin with, and the client does the rest.
  */
 final class WatchedRows {
+    private record Match(int slot, Condition.Relation relation, Value pattern) {}
+
     private final List<Value> prefix = new ArrayList<>();
     private final List<Sieve> sieves = new ArrayList<>();
+    private final List<Match> matches = new ArrayList<>();
     private final Table table;
+    private final boolean hasGivenStart;
+
+    /** False if the node may serve an earlier table of this name, whose keys begin with other columns. */
+    private boolean isNarrowed = true;
 
     /** What the column after the prefix begins with. */
     private @Nullable Value start;
@@ -44,13 +59,68 @@ final class WatchedRows {
             prefix.add(nextColumnIn(scan.prefix().values(), "a prefix names leading columns"));
         }
         Map<String, Expression> startsWith = scan.selection().startsWith();
-        if (!startsWith.isEmpty()) {
+        hasGivenStart = !startsWith.isEmpty();
+        if (hasGivenStart) {
             start = nextColumnIn(
                     startsWith.size() == 1 ? startsWith : Map.of(),
                     "startsWith names the column after the prefix, among those");
         }
         addTests(scan.selection().where());
         keyStart = start == null ? Keys.encodePrefix(table, prefix) : Keys.encodeStart(table, leading());
+    }
+
+    /** For a watch that resumes. If its table has been dropped since, it follows that one to its end, and the scan names that one's columns. */
+    static CompletableFuture<WatchedRows> after(@Nullable Version after, Scan scan, Schema now, Calls calls) {
+        Optional<Table> today = now.find(scan.table());
+        if (after == null
+                || after.epoch() == 0
+                || today.filter(table ->
+                                now.identities().of(table.id()).nameFreedAt().compareTo(after) <= 0)
+                        .isPresent()) {
+            return CompletableFuture.completedFuture(new WatchedRows(scan, now.table(scan.table())));
+        }
+        return new Reads(calls, false)
+                .versionAsync()
+                // The watch itself refuses a version in the future.
+                .thenCompose(
+                        latest -> new Tables(calls).asOfAsync(scan.table(), Collections.min(List.of(after, latest))))
+                // Nodes that have forgotten a table give its successor.
+                .thenApply(then ->
+                        then.filter(table -> today.isEmpty() || today.get().id() != table.id()))
+                .thenApply(dropped -> TwinlogException.translating(() -> ofDropped(dropped, scan, now)));
+    }
+
+    private static WatchedRows ofDropped(Optional<Table> dropped, Scan scan, Schema now) {
+        try {
+            if (dropped.isPresent()) {
+                return new WatchedRows(scan, dropped.get());
+            }
+        } catch (Failure misfit) {
+            // A reader that has only now begun may know no other names than today's.
+            if (now.find(scan.table()).isEmpty()) {
+                throw misfit;
+            }
+        }
+        WatchedRows rows = new WatchedRows(scan, now.table(scan.table()));
+        rows.isNarrowed = false;
+        return rows;
+    }
+
+    /** The scan of these rows, under the names that their table's columns have in this definition. */
+    Scan scanUnder(Table named) {
+        IntFunction<String> nameAt = slot -> named.columnAt(slot).name();
+        Columns leading = Columns.NONE;
+        for (int slot = 0; slot < prefix.size(); slot++) {
+            leading = leading.and(nameAt.apply(slot), prefix.get(slot));
+        }
+        Scan scan = Scan.of(named.name()).prefix(leading);
+        if (hasGivenStart) {
+            scan = scan.startsWith(Columns.NONE.and(nameAt.apply(prefix.size()), Objects.requireNonNull(start)));
+        }
+        for (Match match : matches) {
+            scan = scan.where(match.relation, Columns.NONE.and(nameAt.apply(match.slot), match.pattern));
+        }
+        return scan;
     }
 
     private Value nextColumnIn(Map<String, Expression> given, String rule) {
@@ -88,6 +158,7 @@ final class WatchedRows {
         }
         TopicMatcher matcher = TopicMatcher.of(relation == Condition.Relation.MATCHES_FILTER, text.value());
         sieves.add(new Sieve(slot, matcher));
+        matches.add(new Match(slot, relation, pattern));
         if (start == null && slot == prefix.size() && !matcher.commonStart().isEmpty()) {
             start = Value.of(matcher.commonStart());
         }
@@ -99,7 +170,7 @@ final class WatchedRows {
     }
 
     /** The prefix, and then the start of the next column if there is one. */
-    List<Value> leading() {
+    private List<Value> leading() {
         List<Value> leading = new ArrayList<>(prefix);
         if (start != null) {
             leading.add(start);
@@ -107,8 +178,20 @@ final class WatchedRows {
         return leading;
     }
 
-    boolean lastIsStart() {
-        return start != null;
+    /** Asks a node for a stream that has these rows. */
+    Command.Watch command(@Nullable Version after) {
+        return isNarrowed
+                ? new Command.Watch(table.name(), leading(), after, start != null)
+                : new Command.Watch(table.name(), List.of(), after);
+    }
+
+    String tableName() {
+        return table.name();
+    }
+
+    /** Another table of its name may have any key, so its rows cannot be tested. */
+    boolean areOfTheTableOf(Row row) {
+        return row.table().id() == table.id();
     }
 
     boolean include(Row row) {

@@ -67,12 +67,9 @@ final class AdminLimit implements AdminHandler {
             throw refusal;
         } catch (RuntimeException bug) {
             caller.end(sequence);
-            if (isReport) {
-                LOG.error("An operator's request failed unexpectedly", bug);
-                throw ErrorCode.INTERNAL.failure("the request failed unexpectedly: " + bug);
-            }
-            // It may have changed the node's state before it failed.
-            throw bug;
+            LOG.error("An operator's request failed unexpectedly", bug);
+            throw (isReport ? ErrorCode.INTERNAL : ErrorCode.UNKNOWN_OUTCOME)
+                    .failure("the request failed unexpectedly: " + bug);
         }
     }
 

@@ -119,7 +119,12 @@ public sealed interface Reply {
      *
      * @param through no change up to this version is still to come: resume after it
      */
-    record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Reply {
+    record Changes(long sequence, int tableId, List<Change> changes, Version through) implements Advance {
+        @Override
+        public Advance withDiskIndex(long index) {
+            return new Changes(sequence, tableId, changes, through.withCounterpart(index));
+        }
+
         /** A client whose listener keeps up takes a batch of this size, so a node gathers no larger one from several entries. */
         public static final long SMALL_BYTES = 64 << 10;
 
@@ -144,13 +149,23 @@ public sealed interface Reply {
      *
      * @param changes encoded, so that a node does that once for all of its connections
      */
-    record SharedChanges(List<Long> sequences, int tableId, byte[] changes, Version through) implements Reply {}
+    record SharedChanges(List<Long> sequences, int tableId, byte[] changes, Version through) implements Advance {
+        @Override
+        public Advance withDiskIndex(long index) {
+            return new SharedChanges(sequences, tableId, changes, through.withCounterpart(index));
+        }
+    }
 
     /**
      * From version 5. No change up to this version is still to come in any watch that the node has started on this
      * connection, apart from the lagging ones.
      */
-    record WatchProgress(Version through, List<Long> lagging) implements Reply {}
+    record WatchProgress(Version through, List<Long> lagging) implements Advance {
+        @Override
+        public Advance withDiskIndex(long index) {
+            return new WatchProgress(through.withCounterpart(index), lagging);
+        }
+    }
 
     /** From version 4. The changes that follow in this watch were made under these names. */
     record WatchedTable(long sequence, Table table) implements Reply {}
@@ -184,5 +199,12 @@ public sealed interface Reply {
         TABLE_DROPPED,
         /** This node no longer follows the log. Resume on another. */
         UNAVAILABLE
+    }
+
+    /** A reply that moves watches on. A client of protocol version 7 or later gets its version as a cursor. */
+    sealed interface Advance extends Reply {
+        Version through();
+
+        Advance withDiskIndex(long index);
     }
 }

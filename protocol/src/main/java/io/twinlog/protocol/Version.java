@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A place in the one serial order of all transactions, written {@code 3.48211}. Versions only grow. See journal/versions.md.
  *
- * @param counterpart the same place in the other log, or zero if that is not known. It takes no part in comparisons, and only
- *     {@link #toCursor} writes it. Read it through {@link #diskIndex} and {@link #fencingToken}
+ * @param counterpart the same place in the disk log, or zero if that is not known. It takes no part in comparisons, and only
+ *     {@link #toCursor} writes it. Read it through {@link #diskIndex}
  */
 public record Version(long epoch, long position, long counterpart) implements Comparable<Version> {
     public static final Version ZERO = new Version(0, 0);
@@ -67,20 +67,21 @@ public record Version(long epoch, long position, long counterpart) implements Co
 
     /**
      * For the version of a write: one that is above every earlier write of the rows that it used, and below every later write.
-     * That is this version, unless it {@linkplain #isBound is a bound}.
+     * That is this version.
      *
-     * @throws IllegalStateException for a bound that did not come with its commit's own answer
+     * @throws IllegalStateException for a {@linkplain #isBound bound}. Other writes may have read its rows both before and after it
+     *     was published, and nothing says where it lay among those
      */
     public Version fencingToken() {
         if (!hasFencingToken()) {
             throw new IllegalStateException(
                     "a reset has erased the position of the commit at " + this + ". Write again to get a token");
         }
-        return isBound() ? new Version(epoch, counterpart) : this;
+        return this;
     }
 
     public boolean hasFencingToken() {
-        return !isBound() || counterpart != 0;
+        return !isBound();
     }
 
     @Override

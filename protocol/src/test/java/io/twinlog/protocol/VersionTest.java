@@ -42,7 +42,7 @@ class VersionTest {
         Version bound = new Version(3, Version.END_OF_EPOCH + 9);
 
         assertThatThrownBy(bound::fencingToken).hasMessageContaining("Write again");
-        assertThat(bound.withCounterpart(17).fencingToken()).isEqualTo(new Version(3, 17));
+        assertThat(bound.withCounterpart(17).hasFencingToken()).isFalse();
         assertThat(new Version(3, 17, 9).fencingToken()).isEqualTo(new Version(3, 17));
     }
 }

@@ -97,7 +97,13 @@ final class Admitting {
                 ? during.db
                 : forTheTimeLeft(during.db, answerNanos);
         db.run(admit.program(), all, (result, error) -> {
-            if (result != null) {
+            if (result != null && !result.version().hasFencingToken()) {
+                // With no rank it could take the ID back from a later admission.
+                registration.onNotAdmitted(true);
+                fail(TwinlogException.of(
+                        ErrorCode.UNKNOWN_OUTCOME,
+                        "a reset has erased this admission's place among those of its client ID"));
+            } else if (result != null) {
                 succeed(registration, result);
             } else if (error != null) {
                 registration.onNotAdmitted(error instanceof TwinlogException.UnknownOutcome);
@@ -114,8 +120,7 @@ final class Admitting {
     private void succeed(Registration registration, Result result) {
         Version version = result.version();
         registry.seen.add(version, registry.threads.now());
-        // A bound would outrank the admissions that came after this one.
-        registration.onAdmitted(version.hasFencingToken() ? version.fencingToken() : version);
+        registration.onAdmitted(version);
         if (!outcome.complete(new Admission(registration, result, admit.claim()))) {
             // The caller has cancelled the future, or let it time out.
             registration.release();

@@ -44,7 +44,11 @@ final class LoadShedder {
     private long shortAt;
     private long highestAt;
 
+    /** Whether that has been shown of the seconds which are being counted. Refusals then keep the queue short, which proves nothing. */
+    private boolean isOverloaded;
+
     void onAttached(long now) {
+        isOverloaded = false;
         attachedAt = now;
         onQueueEmpty();
     }
@@ -55,6 +59,7 @@ final class LoadShedder {
             boolean hasGrown = joinedInSecond > servedInSecond + servedInSecond / PARTS_OF_RATE;
             boolean followsOn = lastJoinedAt - secondBegan < 2 * SECOND;
             overloadedSeconds = servedInSecond > 0 && hasGrown && followsOn ? overloadedSeconds + 1 : 0;
+            isOverloaded &= overloadedSeconds > 0;
             secondBegan = lastJoinedAt;
             servedInSecond = joinedInSecond = 0;
         }
@@ -81,7 +86,9 @@ final class LoadShedder {
     }
 
     private boolean hasGrownForLong() {
-        return overloadedSeconds >= SECONDS_OF_AN_OVERLOAD && highestAt - shortAt >= SECONDS_OF_AN_OVERLOAD * SECOND;
+        isOverloaded = overloadedSeconds >= SECONDS_OF_AN_OVERLOAD
+                && (isOverloaded || highestAt - shortAt + KEPT_SPAN >= SECONDS_OF_AN_OVERLOAD * SECOND);
+        return isOverloaded;
     }
 
     /** The queue that begins with this call is too long to be served. */
@@ -97,7 +104,7 @@ final class LoadShedder {
             noteShort();
             return late;
         }
-        if (late || (hasGrownForLong() && waited > first.timeout / PARTS_OF_TIMEOUT)) {
+        if ((hasGrownForLong() && waited > first.timeout / PARTS_OF_TIMEOUT) || late) {
             onOverflow(first);
         }
         return late || first.timeout <= overloadedTimeout;

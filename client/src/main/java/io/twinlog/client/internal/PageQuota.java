@@ -20,12 +20,35 @@ public final class PageQuota {
         return hold(0, bytes);
     }
 
-    /** The same for changes that wait for others, and so must leave room for those. */
-    public Optional<Runnable> holdIfPlenty(long bytes) {
-        return hold(1, bytes);
+    /** Takes room at once for several batches, of which none is of use without the others. */
+    public Optional<Reserve> reserve(long bytes) {
+        return hold(bytes).map(unused -> new Reserve(bytes));
     }
 
-    private synchronized Optional<Runnable> hold(long held, long bytes) {
+    /** Room that has been taken ahead. Only one thread may use it, but any may give back what it hands out. */
+    public final class Reserve {
+        private long left;
+
+        private Reserve(long bytes) {
+            left = bytes;
+        }
+
+        public Optional<Runnable> take(long bytes) {
+            if (bytes > left) {
+                return Optional.empty();
+            }
+            left -= bytes;
+            return Optional.of(() -> quota.add(-bytes));
+        }
+
+        public void giveBackTheRest() {
+            quota.add(-left);
+            left = 0;
+        }
+    }
+
+    /** As {@link #hold(long)}, for a batch that waits behind so many bytes of the same listener's, and so must leave room for others. */
+    public synchronized Optional<Runnable> hold(long held, long bytes) {
         if (bytes != 0 && !quota.hasRoom(held, bytes)) {
             return Optional.empty();
         }

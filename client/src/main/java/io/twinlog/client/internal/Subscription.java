@@ -9,6 +9,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.WatchTarget;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One watch, and how far it has got. It lives on across the nodes that serve it in turn. */
@@ -109,6 +110,12 @@ public final class Subscription {
     /** The weight of the batch that there was no room for. Until there is, the watch holds nothing on any node. */
     volatile long declinedBytes;
 
+    /** Null if its batches count in the client's quota. */
+    @Nullable
+    LongPredicate payer;
+
+    volatile boolean isHeldBack;
+
     Tried tried = Tried.NONE;
     long retryAt;
     String trouble = "no node has answered";
@@ -134,9 +141,18 @@ public final class Subscription {
         return this;
     }
 
+    /**
+     * For a listener that counts its batches itself. It is asked with the weight of each that has changes, just before it gets that.
+     * If it refuses, the watch is {@linkplain WatchRouter#holdBack held back}. Call this before it starts.
+     */
+    public Subscription paidFor(LongPredicate pays) {
+        payer = pays;
+        return this;
+    }
+
     /** May be called on any thread. */
     public boolean awaitsRoom() {
-        return declinedBytes > 0;
+        return declinedBytes > 0 || isHeldBack;
     }
 
     /** May be called on any thread. */

@@ -71,6 +71,21 @@ public final class WatchRouter {
         stop(watch);
     }
 
+    /** Takes a watch that has started off its node, until it is resumed. */
+    public void holdBack(Subscription watch) {
+        watch.isHeldBack = true;
+        untold.remove(watch);
+        stop(watch);
+    }
+
+    /** @param after no later than the watch has got */
+    public void resume(Subscription watch, Version after) {
+        watch.isHeldBack = false;
+        watch.after = after;
+        watch.toldOfLoss = false;
+        add(watch);
+    }
+
     /** Returns whether any watch is without a node, or has progress to tell soon. */
     boolean tick(long now) {
         boolean homeless = false;
@@ -90,7 +105,7 @@ public final class WatchRouter {
                     watch.declinedBytes = 0;
                     start(watch, now);
                 }
-            } else if (watch.connection == null && now >= watch.retryAt) {
+            } else if (watch.connection == null && now >= watch.retryAt && !watch.isHeldBack) {
                 start(watch, now);
             }
             if (watch.accepted) {
@@ -272,7 +287,13 @@ public final class WatchRouter {
             return;
         }
         watch.gapsInARow = 0;
-        if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
+        if (watch.payer != null) {
+            if (changes.changes().isEmpty() || watch.payer.test(bytes)) {
+                tell(watch, changes, 0, decoding);
+            } else {
+                holdBack(watch);
+            }
+        } else if (unread.hasRoom(watch.unreadBytes.get(), bytes)) {
             tell(watch, changes, bytes, decoding);
         } else {
             watch.declinedBytes = bytes;
@@ -348,7 +369,7 @@ public final class WatchRouter {
 
     /** A watch that has no room goes to the back of the line. */
     private void tellProgress(Subscription watch) {
-        if (unread.hasRoom(watch.unreadBytes.get(), Reply.Changes.heapBytes(List.of()))) {
+        if (watch.payer != null || unread.hasRoom(watch.unreadBytes.get(), Reply.Changes.heapBytes(List.of()))) {
             tellProgressNow(watch);
         } else {
             untold.remove(watch);

@@ -38,6 +38,12 @@ public interface Driver {
     /** Runs an application's listener where it may block, and never before returning. Any thread may call it. */
     void offload(Runnable task);
 
+    /** Takes an error that has ended only one listener's or callback's work. Any thread may call it. */
+    default void report(Throwable error) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    }
+
     /** Starts to connect, and tells the listener nothing before returning. Only the event thread may call it. */
     Link connect(String address, Link.Listener listener);
 

@@ -71,7 +71,7 @@ final class Resends implements ResentCall.Judge {
                     ? onDisk.position()
                     : Objects.requireNonNull(
                             context.memory().outcomes().publishedPositions().get(onDisk.diskIndex()));
-            long counterpart = position < Version.END_OF_EPOCH ? onDisk.diskIndex() : onDisk.earliestPosition();
+            long counterpart = position < Version.END_OF_EPOCH ? onDisk.diskIndex() : 0;
             Reply.Done done = new Reply.Done(id.sequence(), onDisk.epoch(), position, counterpart, onDisk.result());
             diskCommits.whenVersionIsFinal(onDisk.diskIndex(), caller, () -> replay(caller, call, done));
         } else {

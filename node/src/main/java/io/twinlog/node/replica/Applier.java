@@ -124,14 +124,15 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
                 index,
                 entry,
                 OldRows.of(new ByteSource(oldRows, 0, oldRowsLength)),
-                memory().committed().position());
+                memory().committed().position(),
+                memory().committed().publishedDiskIndex());
     }
 
     @Override
-    public void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition) {
+    public void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition, long publishedDiskIndex) {
         if (!copying) {
             announceSchema();
-            watches.onApplied(index, entry, oldRows, lastPosition);
+            watches.onApplied(index, entry, oldRows, lastPosition, publishedDiskIndex);
         }
     }
 
@@ -181,7 +182,8 @@ final class Applier implements ApplyBacklog.Listener, AutoCloseable {
         if (part.next() == null) {
             MemoryCopy.end(memory(), backlog);
             copying = false;
-            watches.restartAt(new Version(memory().epoch(), memory().position()));
+            watches.restartAt(new Version(
+                    memory().epoch(), memory().position(), memory().tail().publishedDiskIndex()));
             announceSchema();
         }
     }

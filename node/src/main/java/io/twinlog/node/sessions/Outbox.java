@@ -23,6 +23,7 @@ final class Outbox {
     private final Runnable onBacklog;
     private SchemaEdition sentSchema = SchemaEdition.NONE;
     private boolean sendsCounterparts;
+    private boolean sendsCursors;
     private boolean awaitsFlush;
     private boolean closed;
     private volatile boolean silenced;
@@ -54,7 +55,8 @@ final class Outbox {
             if (reply instanceof Reply.Failed failed) {
                 place.counters.countFailure(failed.code());
             }
-            writer.framesFor(this).add(reply);
+            writer.framesFor(this)
+                    .add(!sendsCursors && reply instanceof Reply.Advance advance ? advance.withDiskIndex(0) : reply);
         }
     }
 
@@ -68,6 +70,11 @@ final class Outbox {
     /** From now on each answer's version goes with its place in the other log. */
     void sendCounterparts() {
         sendsCounterparts = true;
+    }
+
+    /** The same for the versions that watches reach. */
+    void sendCursors() {
+        sendsCursors = true;
     }
 
     boolean lacks(Schema schema) {

@@ -232,6 +232,10 @@ public final class Session {
         try {
             link = new LoopLink(this, authenticator.admit(hello.token(), this::onRevoked));
             identify(link.access());
+            if (hello.highestVersion() >= Wire.RELEASE_0_9_VERSION) {
+                // Nothing is stored or sent back in this form, so it need not wait for the feature level.
+                outbox.sendCursors();
+            }
             link.hand(hello);
         } catch (Failure failure) {
             if (failure.code() == ErrorCode.UNAUTHENTICATED && !hello.token().isEmpty()) {

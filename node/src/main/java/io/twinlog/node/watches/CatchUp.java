@@ -175,9 +175,9 @@ final class CatchUp {
                 return;
             }
             position = before;
-            takeAlong(before, record.lastPosition());
-            cursor.read(ByteBuffer.wrap(record.entry()), () -> oldRows(number), record.lastPosition());
-            position = record.lastPosition();
+            takeAlong(before, record.end().position());
+            cursor.read(ByteBuffer.wrap(record.entry()), () -> oldRows(number), record.end());
+            position = record.end().position();
         }
 
         private OldRows oldRows(long number) {

@@ -3,6 +3,7 @@ package io.twinlog.node.watches;
 import io.twinlog.cluster.Logs;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Version;
 import io.twinlog.storage.offheap.ByteRing;
 import io.twinlog.transactions.state.OldRows;
 import java.util.ArrayList;
@@ -12,15 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest applied entries of the memory log, with the rows that they replaced. Records are numbered from one. */
 final class ChangeHistory implements AutoCloseable {
-    record Applied(byte[] entry, long lastPosition) {}
+    /** @param end with the last disk commit that was published by then */
+    record Applied(byte[] entry, Version end) {}
 
-    private static final int HEAD_BYTES = 2 * Long.BYTES;
+    private static final int HEAD_BYTES = 3 * Long.BYTES;
 
     private final Logs logs;
-    /** The entry itself stays in the log's window; a record holds its index there, its last position and its undo. */
+    /** The entry itself stays in the log's window; a record holds its index there, where it ends and its undo. */
     private final ByteRing ring;
 
     private long next = 1;
+
+    /** That of all its records. */
+    private long epoch;
 
     ChangeHistory(Logs logs, long capacityBytes) {
         this.logs = logs;
@@ -32,9 +37,12 @@ final class ChangeHistory implements AutoCloseable {
         return next;
     }
 
-    void add(long logIndex, long lastPosition, OldRows oldRows) {
-        ByteSink header =
-                new ByteSink(64 + oldRows.parts().length).writeLong(logIndex).writeLong(lastPosition);
+    void add(long logIndex, Version end, OldRows oldRows) {
+        epoch = end.epoch();
+        ByteSink header = new ByteSink(64 + oldRows.parts().length)
+                .writeLong(logIndex)
+                .writeLong(end.position())
+                .writeLong(end.diskIndex());
         oldRows.writeHeader(header);
         List<ByteSource> pieces = new ArrayList<>(oldRows.shares());
         pieces.addFirst(new ByteSource(header.array(), 0, header.size()));
@@ -50,7 +58,7 @@ final class ChangeHistory implements AutoCloseable {
         }
         ByteSource in = new ByteSource(record);
         byte[] entry = logs.memoryEntry(in.readLong());
-        return entry == null ? null : new Applied(entry, in.readLong());
+        return entry == null ? null : new Applied(entry, new Version(epoch, in.readLong(), in.readLong()));
     }
 
     /** For a record that is kept. They may be many times the size of its entry, and this copies them. */

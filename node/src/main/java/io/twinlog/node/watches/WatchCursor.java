@@ -2,6 +2,7 @@ package io.twinlog.node.watches;
 
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Storage;
+import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.MemoryEntry;
 import io.twinlog.transactions.state.OldRows;
 import io.twinlog.transactions.state.Outcomes;
@@ -24,7 +25,7 @@ final class WatchCursor {
     /** Either call may take watches from the cursor. */
     interface Output {
         /** @param through the end of the last entry that the changes come from */
-        void send(List<WatchStream> watches, List<Reply.Change> changes, long through);
+        void send(List<WatchStream> watches, List<Reply.Change> changes, Version through);
 
         void end(WatchStream watch, Reply.WatchEnd why);
 
@@ -37,7 +38,7 @@ final class WatchCursor {
     private static final class Batch {
         final List<Reply.Change> changes = new ArrayList<>();
         long bytes;
-        long through;
+        Version through = Version.ZERO;
     }
 
     private final Output output;
@@ -78,7 +79,7 @@ final class WatchCursor {
         watch.cursor = null;
     }
 
-    void read(ByteBuffer entry, Supplier<OldRows> oldRows, long lastPosition) {
+    void read(ByteBuffer entry, Supplier<OldRows> oldRows, Version end) {
         WatchIndex.News news = audience.read(entry, oldRows);
         if (!news.changes().isEmpty() && outcomes.get().hasUnsettledChain()) {
             holdWatchesOfChains(new MemoryEntry(entry), news.changes());
@@ -90,7 +91,7 @@ final class WatchCursor {
             flush();
             news.alterations().forEach(this::endOnceDraft);
         }
-        news.changes().forEach((group, changes) -> gather(group, changes, lastPosition));
+        news.changes().forEach((group, changes) -> gather(group, changes, end));
         if (alters || heldBytes > MOST_HELD_BYTES) {
             flush();
         }
@@ -128,7 +129,7 @@ final class WatchCursor {
         }
     }
 
-    private void gather(WatchGroup group, List<Reply.Change> changes, long through) {
+    private void gather(WatchGroup group, List<Reply.Change> changes, Version through) {
         long bytes = Reply.Changes.heapBytes(changes);
         List<Batch> batches = held.computeIfAbsent(group, _ -> new ArrayList<>(1));
         if (batches.isEmpty() || batches.getLast().bytes + bytes > Reply.Changes.SMALL_BYTES) {

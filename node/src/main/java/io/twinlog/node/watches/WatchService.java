@@ -240,15 +240,16 @@ public final class WatchService implements AutoCloseable {
     }
 
     /** Takes a committed entry, and the rows that it replaced. */
-    public void onApplied(long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition) {
+    public void onApplied(
+            long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition, long publishedDiskIndex) {
         if (lastPosition == applied.position()) {
             return;
         }
-        applied = new Version(applied.epoch(), lastPosition);
-        history.add(logIndex, lastPosition, oldRows);
+        applied = new Version(applied.epoch(), lastPosition, publishedDiskIndex);
+        history.add(logIndex, applied, oldRows);
         catchUp.onApplied(entry, oldRows);
         if (!live.isEmpty()) {
-            live.read(entry, () -> oldRows, lastPosition);
+            live.read(entry, () -> oldRows, applied);
         }
     }
 
@@ -335,8 +336,8 @@ public final class WatchService implements AutoCloseable {
 
     private final class Output implements WatchCursor.Output {
         @Override
-        public void send(List<WatchStream> watches, List<Reply.Change> changes, long through) {
-            delivery.send(watches, changes, new Version(applied.epoch(), through));
+        public void send(List<WatchStream> watches, List<Reply.Change> changes, Version through) {
+            delivery.send(watches, changes, through);
         }
 
         /** A client takes this for the version of the drop only if the progress comes just before it. */

@@ -42,6 +42,9 @@ public final class ReplyCodec {
     private static final int DONE_WITH_COUNTERPART = 25;
     private static final int WELCOME_WITH_SITE = 30;
     private static final int DISK_CREDIT = 26;
+    /** Stands before a reply to watches, with the last disk commit that was published by that reply's version. */
+    private static final int CURSOR = 40;
+
     /** Stands before a change that has a time, in place of its position. No change has this one. */
     private static final long TIMED_CHANGE = 0;
 
@@ -57,6 +60,10 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Failed failed) {
             out.writeByte(FAILED).writeVarLong(failed.sequence()).writeVarLong(failed.epoch());
             out.writeByte(failed.code().ordinal()).writeString(failed.message());
+        } else if (reply instanceof Reply.Advance advance && advance.through().counterpart() != 0) {
+            write(
+                    advance.withDiskIndex(0),
+                    out.writeByte(CURSOR).writeVarLong(advance.through().counterpart()));
         } else if (reply instanceof Reply.Changes changes) {
             writeChanges(changes, out);
         } else if (reply instanceof Reply.SharedChanges shared) {
@@ -127,6 +134,17 @@ public final class ReplyCodec {
     /** Keeps none of the source's array. */
     public static Reply read(ByteSource in) {
         int tag = in.readByte();
+        if (tag != CURSOR) {
+            return read(tag, in);
+        }
+        long diskIndex = in.readVarLong();
+        if (read(in.readByte(), in) instanceof Reply.Advance advance) {
+            return advance.withDiskIndex(diskIndex);
+        }
+        throw new MalformedException("a cursor stands before a reply that is for no watch");
+    }
+
+    private static Reply read(int tag, ByteSource in) {
         return switch (tag) {
             case DONE -> new Reply.Done(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readBytes());
             case DONE_WITH_COUNTERPART ->

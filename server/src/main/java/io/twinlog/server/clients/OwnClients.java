@@ -13,10 +13,16 @@ import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.transport.SeatLinks;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes clients that open a session on one of this node's workers, and dial only the other nodes. Safe on any thread. */
 public final class OwnClients {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnClients.class);
+
     private final String ownAddress;
     private final List<String> addresses;
     private final List<Worker> workers;
@@ -41,9 +47,30 @@ public final class OwnClients {
         return Twinlog.options(addresses).readFrom(List.of(ownAddress));
     }
 
-    /** Makes the driver of one client, whose event thread is then this one. */
+    /**
+     * Makes the driver of one client, whose event thread is then this one. It works for the node's callers, so an error in that work
+     * is logged, and never reaches the handler that would stop the node.
+     */
     public Driver driverOn(EventLoop thread) {
+        return driverOn(thread, error -> LOG.error("The work for one caller failed unexpectedly", error));
+    }
+
+    /** The same for an application's client, whose errors go to its threads' handlers. */
+    public Driver applicationsDriverOn(EventLoop thread) {
+        return driverOn(thread, null);
+    }
+
+    private Driver driverOn(EventLoop thread, @Nullable Consumer<Throwable> onError) {
         return new LoopDriver(thread, (address, listener) -> connect(address, thread, listener)) {
+            @Override
+            public void report(Throwable error) {
+                if (onError == null) {
+                    super.report(error);
+                } else {
+                    onError.accept(error);
+                }
+            }
+
             @Override
             public boolean hasDetourThrough(String address) {
                 return !address.equals(ownAddress);

@@ -265,7 +265,7 @@ public final class TwinlogServer implements AutoCloseable {
     private synchronized Twinlog addClient(UnaryOperator<Options> changes) {
         Server server = running();
         Twinlog client = changes.apply(server.clients().options())
-                .connect(server.clients().driverOn(clientThread.next()));
+                .connect(server.clients().applicationsDriverOn(clientThread.next()));
         clients.removeIf(Twinlog::isClosed);
         clients.add(client);
         return client;

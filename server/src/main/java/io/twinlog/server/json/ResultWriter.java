@@ -70,9 +70,7 @@ public final class ResultWriter {
         return answer(version.epoch(), out -> {
             writeVersion(version, out);
             if (version.isBound()) {
-                out.writeStringField(
-                        "fencingToken",
-                        version.hasFencingToken() ? version.fencingToken().toString() : null);
+                out.writeNullField("fencingToken");
             }
             fields.writeTo(out);
         });

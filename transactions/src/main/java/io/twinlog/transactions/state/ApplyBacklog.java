@@ -32,7 +32,7 @@ public final class ApplyBacklog {
     /** Is told at a round's end, at a safepoint. */
     public interface Listener {
         /** The entry and the old rows are good only during the call. */
-        void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition);
+        void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition, long publishedDiskIndex);
 
         /** The tables stand exactly at the mark. */
         void onMark(byte[] mark);
@@ -55,6 +55,9 @@ public final class ApplyBacklog {
     private boolean readersGoNext;
     /** The position after the last entry of the last round, if there is one. */
     private long position;
+
+    /** The last disk commit that is published by then. */
+    private long publishedDiskIndex;
 
     public ApplyBacklog(
             MemoryState memory,
@@ -92,7 +95,8 @@ public final class ApplyBacklog {
         int firstImage = round.images.count();
         boolean changesSchema = read(record, round);
         position = record.position();
-        round.entries.add(new ApplyRound.Entry(index, entry, position, source, firstImage, round.images.count()));
+        round.entries.add(new ApplyRound.Entry(
+                index, entry, position, publishedDiskIndex, source, firstImage, round.images.count()));
         if (changesSchema) {
             finishAll();
         }
@@ -115,6 +119,7 @@ public final class ApplyBacklog {
         while (record.next()) {
             SchemaChange change = record.schemaChange();
             if (record.kind() == MemoryEntry.Kind.PUBLISH) {
+                publishedDiskIndex = record.diskIndex();
                 round.publishes.add(
                         new ApplyRound.Publish(record.position(), record.diskIndex(), change, record.writes()));
                 if (change != null) {
@@ -152,7 +157,10 @@ public final class ApplyBacklog {
             if (rounds.size() == MOST_ROUNDS) {
                 finishFirst();
             }
-            position = rounds.isEmpty() ? memory.position() : position;
+            if (rounds.isEmpty()) {
+                position = memory.position();
+                publishedDiskIndex = memory.committed().publishedDiskIndex();
+            }
             RowImages images = spareImages.isEmpty() ? new RowImages(memory.tables()) : spareImages.pop();
             rounds.add(new ApplyRound(images, clock.nowNanos()));
         }
@@ -233,7 +241,7 @@ public final class ApplyBacklog {
         }
         for (ApplyRound.Entry entry : round.entries) {
             OldRows oldRows = appliers.takeOldRows(round.images, entry.source(), entry.firstImage(), entry.endImage());
-            listener.onApplied(entry.index(), entry.bytes(), oldRows, entry.lastPosition());
+            listener.onApplied(entry.index(), entry.bytes(), oldRows, entry.lastPosition(), entry.publishedDiskIndex());
         }
         appliers.end();
         if (round.mark != null) {

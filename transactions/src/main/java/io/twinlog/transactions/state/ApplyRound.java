@@ -13,7 +13,14 @@ final class ApplyRound {
     private static final long MOST_OLD_BYTES = 8 << 20;
 
     /** @param source its number among the sources of the round's images */
-    record Entry(long index, ByteBuffer bytes, long lastPosition, int source, int firstImage, int endImage) {}
+    record Entry(
+            long index,
+            ByteBuffer bytes,
+            long lastPosition,
+            long publishedDiskIndex,
+            int source,
+            int firstImage,
+            int endImage) {}
 
     record Publish(long position, long diskIndex, @Nullable SchemaChange schemaChange, Writes writes) {}
 

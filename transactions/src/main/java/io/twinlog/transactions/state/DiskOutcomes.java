@@ -27,7 +27,8 @@ public final class DiskOutcomes {
 
     /**
      * @param position zero until it is settled
-     * @param earliestPosition from feature level 7, for a commit that a reset has moved: it was not published before this one
+     * @param earliestPosition from feature level 7, for a commit that a reset has moved: it was not published before this one.
+     *     Only release 0.8 reads it, but every node must store the same
      */
     public record Committed(long diskIndex, long epoch, long position, byte[] result, long earliestPosition) {
         private static Committed read(ByteSource in) {

@@ -236,7 +236,7 @@ class ApplyBacklogTest {
         }
 
         @Override
-        public void onApplied(long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition) {
+        public void onApplied(long logIndex, ByteBuffer entry, OldRows oldRows, long lastPosition, long published) {
             mostShares = Math.max(mostShares, oldRows.shares().size());
             largestOldRowsArray =
                     Math.max(largestOldRowsArray, oldRows.shares().getFirst().array().length);

@@ -142,7 +142,7 @@ class CopyReadersTest {
         }
 
         @Override
-        public void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition) {}
+        public void onApplied(long index, ByteBuffer entry, OldRows oldRows, long lastPosition, long published) {}
 
         @Override
         public void onMark(byte[] mark) {}

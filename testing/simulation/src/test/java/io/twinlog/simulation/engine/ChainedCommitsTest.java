@@ -94,7 +94,10 @@ class ChainedCommitsTest extends EngineScenario {
         assertThat(errors).isEmpty();
         assertThat(count(DISK, BUSY)).isEqualTo(versions.size()).isEqualTo(versions.lastKey() + 1);
         assertThat(List.copyOf(versions.values())).isSorted().doesNotHaveDuplicates();
-        assertThat(versions.values().stream().map(Version::fencingToken).toList())
+        assertThat(versions.values().stream()
+                        .filter(Version::hasFencingToken)
+                        .map(Version::fencingToken)
+                        .toList())
                 .isSorted()
                 .doesNotHaveDuplicates();
         assertNothingIsLocked();
@@ -196,9 +199,6 @@ class ChainedCommitsTest extends EngineScenario {
                 Version next = Objects.requireNonNull(versions.get(count));
                 assertThat(next).as("the next write").isGreaterThan(version);
                 assertThat(watched.get(count + 1)).as("the next change").isGreaterThan(versions.get(count - 1));
-                if (version.position() < Version.END_OF_EPOCH) {
-                    assertThat(next.fencingToken()).as("the next token").isGreaterThan(version.fencingToken());
-                }
             });
         }
         assertThat(errors).isEmpty();
@@ -302,7 +302,7 @@ class ChainedCommitsTest extends EngineScenario {
                     .findFirst()
                     .orElse(null);
             if (next != null) {
-                assertThat(next.fencingToken()).as("the next token").isGreaterThan(change.version());
+                assertThat(next).as("the next write").isGreaterThan(change.version());
             }
         }
     }

@@ -3,6 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.not;
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Admission;
 import io.twinlog.registry.Registry;
@@ -134,6 +136,31 @@ class CursorTest extends EngineScenario {
         cursors.forEach(cursor -> assertFollows(cursor, "Reset"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {OTHER, MEMORY})
+    void soDoesOneFromTheCursorOfAWatchOfOtherRows(String table) {
+        Version begin = await(db.reads().versionAsync());
+        Heard live = watch(null, table);
+        publishUnsettled("a");
+        Version last = await(increment(db, "c", MEMORY)).version();
+        List<Heard> watches = List.of(live, watch(begin, table));
+        cluster.await("they have moved on", () -> watches.stream().allMatch(heard -> heard.through.equals(last)));
+        List<Version> cursors = watches.stream().map(heard -> heard.through).toList();
+        cutAllPower();
+
+        cursors.forEach(cursor -> assertFollows(cursor, "Reset"));
+    }
+
+    @Test
+    void aWatchOfSeveralTablesRepeatsNoCommitFromBeforeAPlainVersion() {
+        Version told = publishUnsettled("a").getFirst();
+        cutAllPower();
+        Heard heard = watch(Version.parse(told.toString()), DISK, OTHER);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(heard.words).containsExactly("Gap", "Reset");
+    }
+
     private List<String> heardFromAPlainVersionBetweenTwoMovedCommits() {
         Version told = publishUnsettled("a", "b").getFirst();
         cutAllPower();
@@ -154,9 +181,9 @@ class CursorTest extends EngineScenario {
     }
 
     @Test
-    void theTokenOfAMovedCommitLiesBetweenTheWritesBeforeAndAfterIt() {
+    void aMovedCommitHasNoTokenThatCouldOutrankALaterWrite() {
         Twinlog rival = cluster.connect();
-        Version before = await(increment(rival, "a", MEMORY)).version();
+        await(increment(rival, "a", MEMORY));
         SimulatedNode manager = manager();
         List<CompletableFuture<Result>> unanswered = commitUnsettled(manager, "a", "b");
         stallReplies(FOR_EVER);
@@ -167,33 +194,31 @@ class CursorTest extends EngineScenario {
         Version first = await(unanswered.getFirst()).version();
         Version second = await(unanswered.getLast()).version();
         assertThat(first).matches(Version::isBound).isGreaterThan(after);
-        assertThat(first.fencingToken()).isStrictlyBetween(before.fencingToken(), second.fencingToken());
-        assertThat(second.fencingToken()).isLessThan(after.fencingToken());
+        assertThat(List.of(first, second)).noneMatch(Version::hasFencingToken);
     }
 
     @Test
-    void theTokenIsAboveAWriteThatWasStillCommittingWhenItsTransactionRan() {
-        Twinlog rival = cluster.connect();
-        await(increment(rival, "a", MEMORY));
+    void norOneThatAWriteWhichReadTheRowBeforeItCouldOutrank() {
+        Twinlog oldOwner = cluster.connect();
+        await(increment(oldOwner, "owner", DISK));
         SimulatedNode manager = manager();
         cluster.runFor(SECOND);
+        manager.life().peers().setBlocked(Lane.DISK_LOG, true);
+        CompletableFuture<Result> takeover = increment(db, "owner", DISK);
+        cluster.runFor(20 * MILLISECOND);
+        for (int i = 0; i < 3; i++) {
+            await(oldOwner.runAsync(steps(steps -> {
+                steps.get(DISK, id("owner")).expect(with("count", 1));
+                steps.put(MEMORY, row("work", 1));
+            })));
+        }
         manager.life().peers().setBlocked(Lane.MEMORY_LOG, true);
-        long committed = manager.node().engine().memory().position();
-        CompletableFuture<Result> earlier = increment(rival, "a", MEMORY);
-        cluster.await("it has run", () -> manager.node().engine().memory().position() > committed);
-        CompletableFuture<Result> unanswered = increment(db, "a", DISK, MEMORY);
-        cluster.await("it holds its locks", () -> status(manager).locks() > 0);
-        stallReplies(FOR_EVER);
-        manager.life().peers().setBlocked(Lane.MEMORY_LOG, false);
+        manager.life().peers().setBlocked(Lane.DISK_LOG, false);
         cluster.await(
                 "it commits on disk", () -> !manager.node().disk().outbox().isEmpty());
-        hangFlushes(FOR_EVER);
-        Version before = await(earlier).version();
         cutAllPower();
 
-        Version moved = await(unanswered).version();
-        assertThat(moved).matches(Version::isBound);
-        assertThat(moved.fencingToken()).isGreaterThan(before);
+        assertThat(await(takeover).version()).matches(Version::isBound).matches(moved -> !moved.hasFencingToken());
     }
 
     /** Only the first admission of a client ID writes to disk. */
@@ -206,8 +231,10 @@ class CursorTest extends EngineScenario {
                 .openAsync());
     }
 
-    @Test
-    void anAdmissionThatWasMovedDoesNotTakeItsIdBackFromALaterOne() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.RELEASE_0_7, FeatureLevel.HIGHEST})
+    void anAdmissionThatWasMovedDoesNotTakeItsIdBackFromALaterOne(int level) {
+        restartWith(3, level);
         Registry east = openRegistry(db, "east");
         Registry west = openRegistry(cluster.connect(), "west");
         SimulatedNode manager = manager();
@@ -221,12 +248,10 @@ class CursorTest extends EngineScenario {
         manager.life().peers().setBlocked(Lane.MEMORY_LOG, false);
         Admission later = await(west.admitAsync("device", Arguments.none(), _ -> {}));
         cutAllPower();
-        Admission earlier = await(unanswered);
+        assertFails(unanswered, ErrorCode.UNKNOWN_OUTCOME, "a reset has erased");
         cluster.runFor(10 * SECOND);
 
-        assertThat(earlier.version()).matches(Version::isBound);
         assertThat(later.displaced()).isPresent();
         assertThat(later.registration().isLive()).as("the later one is live").isTrue();
-        assertThat(earlier.registration().isLive()).isFalse();
     }
 }

@@ -25,6 +25,7 @@ import io.twinlog.simulation.SimulatedNode;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -244,5 +245,17 @@ class MirrorTest extends EngineScenario {
         assertThatThrownBy(() -> readings.get(List.of(Value.of(1.0), Value.of(1))))
                 .hasMessageContaining("wrong_type");
         assertThatThrownBy(() -> readings.get(List.of(Value.of(1.0)))).hasMessageContaining("needs column name");
+    }
+
+    @Test
+    void aKeptCollectionFollowsThroughAReset() {
+        List<Collection<Row>> kept = List.of(mirror.rows(), mirror.withPrefix(List.of(Value.of("new"))));
+        reset();
+        Version written = await(increment(db, "new", MEMORY)).version();
+        cluster.await("it has the write", () -> mirror.version().compareTo(written) >= 0);
+
+        assertThat(kept)
+                .allSatisfy(rows ->
+                        assertThat(rows).extracting(row -> row.getString("id")).containsExactly("new"));
     }
 }
