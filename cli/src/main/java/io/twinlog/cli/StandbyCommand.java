@@ -195,7 +195,7 @@ final class StandbyCommand {
             name = "forget",
             description = {
                 "Declare to this primary that the other site is stopped for good, so that no revocation waits for it.",
-                "That site can then follow again only with a new copy."
+                "That site can then follow again only after another start."
             })
     static final class Forget extends ClientCommand {
         @Override

@@ -167,7 +167,7 @@ public final class Link {
             return await("Both sites are primaries, and neither outranks the other. Fence one");
         } else if (!source.is(Phase.PRIMARY) && (own.is(Phase.FENCED) || !mayFeed(source, own))) {
             return await("Neither site is the primary. Promote one");
-        } else if (source.awaitsOther()) {
+        } else if (source.awaitsOther() && (own.is(Phase.FENCED) || outranks(own, source))) {
             return confirm(primary, source, standby);
         } else if (own.is(Phase.FENCED)) {
             return rejoin(standby, own, source);
@@ -295,7 +295,8 @@ public final class Link {
                         ? report(
                                         standby,
                                         pump.lastWritten(),
-                                        TwinlogException.unwrap(error).getMessage())
+                                        String.valueOf(
+                                                TwinlogException.unwrap(error).getMessage()))
                                 .thenCompose(_ -> one.pause(BETWEEN_REPORTS.toNanos()))
                         : CompletableFuture.failedFuture(error));
     }

@@ -49,6 +49,15 @@ final class Pump {
             return through.compareTo(view.version()) >= 0 && !through.isBound();
         }
 
+        /**
+         * Only a site whose disks may have gone back commits at the very start of an epoch. A first copy's rows are ahead of its
+         * commits, so the chain does not show whether those were lost.
+         */
+        boolean mayHaveGoneBack() {
+            return page.records().stream()
+                    .anyMatch(record -> record.commit().version().position() == 0);
+        }
+
         long nextNanos() {
             // A promotion may be waiting for the next rounds.
             boolean isIdle = page.records().isEmpty() && !view.is(Phase.FENCED);
@@ -92,7 +101,8 @@ final class Pump {
                 .thenAccept(round -> {
                     if (round.isEmpty()) {
                         ended.complete(End.ROLE_CHANGED);
-                    } else if (!before.progress().isContinuedBy(round.get().page)) {
+                    } else if (!before.progress().isContinuedBy(round.get().page)
+                            || (before.phase() == Phase.COPYING && round.get().mayHaveGoneBack())) {
                         ended.complete(End.GAP);
                     } else {
                         take(before, round.get());

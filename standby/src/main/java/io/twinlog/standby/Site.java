@@ -45,12 +45,18 @@ public record Site(Twinlog db) {
         });
     }
 
-    /** Completes once it is the primary. See {@link SiteRequest.Promote}. */
+    /** Completes once it serves as the primary. See {@link SiteRequest.Promote}. */
     public CompletableFuture<SiteView> promote(boolean isForced, long epochAbove) {
-        return look().thenCompose(view -> promote(
-                new SiteRequest.Promote(isForced, epochAbove, view.nowMillis()),
-                view,
-                now -> CompletableFuture.completedFuture(now.record().progress().isDrained())));
+        return look().thenCompose(view -> {
+            SiteRequest.Promote order = new SiteRequest.Promote(isForced, epochAbove, view.nowMillis());
+            return promote(
+                            order,
+                            view,
+                            now -> CompletableFuture.completedFuture(
+                                    now.record().progress().isDrained()))
+                    // The site refuses a repeat for as long as it waits, and says why.
+                    .thenCompose(now -> now.awaitsOther() ? ask(order) : CompletableFuture.completedFuture(now));
+        });
     }
 
     /**
@@ -67,7 +73,7 @@ public record Site(Twinlog db) {
                     : look().thenCompose(now -> isFenced.apply(now)
                             .thenCompose(fenced ->
                                     now.record().serial() > before.record().serial()
-                                                    && (fenced || now.is(Phase.PRIMARY))
+                                                    && (now.is(Phase.PRIMARY) ? !now.awaitsOther() : fenced)
                                             ? promote(order, now, isFenced)
                                             : CompletableFuture.failedFuture(error)));
         });

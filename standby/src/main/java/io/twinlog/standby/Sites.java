@@ -36,7 +36,7 @@ public final class Sites {
                 primary,
                 (own, theirs) -> provisoFor(standby, own, theirs, discards)
                         .thenCompose(proviso -> proviso.isEmpty()
-                                ? CompletableFuture.completedFuture(own)
+                                ? pairAgain(own, primary, theirs)
                                 : pairAndEnlist(standby, own, primary, theirs, proviso.get())));
     }
 
@@ -44,7 +44,9 @@ public final class Sites {
     private static CompletableFuture<Optional<Proviso>> provisoFor(
             Site standby, SiteView own, SiteView theirs, boolean discards) {
         checkMayFollow(own, theirs);
-        if (!discards && own.isPairedWith(theirs) && !own.record().phase().hasOwnTables()) {
+        if (!discards
+                && own.record().otherId() == theirs.record().siteId()
+                && !own.record().phase().hasOwnTables()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Proviso proviso = new Proviso(discards, true, standby.db().seats(), ExtraCommits.lostAfter(own, theirs));
@@ -54,12 +56,22 @@ public final class Sites {
         });
     }
 
+    /** A standby that was given up goes on from where it was, if the primary's change log still reaches there. */
+    private static CompletableFuture<SiteView> pairAgain(SiteView own, Site primary, SiteView theirs) {
+        return own.isPairedWith(theirs)
+                ? CompletableFuture.completedFuture(own)
+                : pair(own, primary, theirs).thenApply(_ -> own);
+    }
+
+    private static CompletableFuture<SiteView> pair(SiteView own, Site primary, SiteView theirs) {
+        long standbyEpoch = Generations.start(Math.max(own.generation(), theirs.generation()) | 1);
+        return primary.asIn(theirs).ask(new SiteRequest.Pair(own.record().siteId(), standbyEpoch));
+    }
+
     /** If the site refuses after all, the primary is not left to wait for it. */
     private static CompletableFuture<SiteView> pairAndEnlist(
             Site standby, SiteView own, Site primary, SiteView theirs, Proviso proviso) {
-        long standbyEpoch = Generations.start(Math.max(own.generation(), theirs.generation()) | 1);
-        return primary.asIn(theirs)
-                .ask(new SiteRequest.Pair(own.record().siteId(), standbyEpoch))
+        return pair(own, primary, theirs)
                 .thenCompose(_ -> enlist(standby, own, theirs, proviso).exceptionallyCompose(error -> {
                     boolean isUndone = theirs.record().otherId() == 0 && Link.codeOf(error) == ErrorCode.BAD_REQUEST;
                     CompletableFuture<?> undoing = isUndone

@@ -39,7 +39,7 @@ final class SiteKeeper {
                     dueAtNanos = context.clock().nowNanos() + pauseNanos;
                     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
                 } else if (awaits) {
-                    LOG.info("For now, {}", SiteRecord.AWAITS_OTHER);
+                    LOG.info("For now, {}", site.waitIn(context.memory().epoch()));
                 }
             });
         }

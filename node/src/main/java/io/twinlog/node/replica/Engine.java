@@ -321,7 +321,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
 
     private void noteSite() {
         SiteRecord site = disk.hasOtherSite(logs.clusterId()) ? disk.site(logs.clusterId()) : null;
-        memory().setAwaitsOtherSite(site != null && site.awaitsOtherIn(epoch()));
+        memory().setWaitForOtherSite(site == null ? "" : site.waitIn(epoch()));
         if (site != null && memory().isStandby()) {
             workerGroup.linkNews.observe(site, epoch(), roles.last() instanceof Role.Leading);
         }

@@ -34,6 +34,7 @@ public record Takeover(Version start, boolean mayHaveLost) {
                 && !taken.isNone()
                 && log.reaches(new Version(site.epoch(), 0))
                 && start.position() == 0
+                && log.epochs().isFirstFrom(site.epoch(), start.epoch())
                 && Generations.of(start.epoch()) == Generations.of(site.epoch());
         boolean hasAll = isUnbroken
                 && Generations.of(after.epoch()) == oldGeneration

@@ -35,7 +35,7 @@ public record SiteStatus(
 
     static SiteStatus of(SiteRecord record, long epoch, long lagMillis) {
         SiteProgress progress = record.progress();
-        String problem = record.awaitsOtherIn(epoch) ? SiteRecord.AWAITS_OTHER : record.problem();
+        String problem = record.awaitsOtherIn(epoch) ? record.waitIn(epoch) : record.problem();
         boolean wasCurrent = progress.currentAtMillis() != 0;
         return new SiteStatus(
                 epoch,

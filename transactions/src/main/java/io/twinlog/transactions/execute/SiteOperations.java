@@ -218,16 +218,18 @@ public final class SiteOperations implements Operation {
     private static SiteRecord goOn(SiteRecord primary, SiteRequest.Promote promote, long epoch) {
         if (!primary.awaitsOtherIn(epoch)) {
             return primary;
-        } else if (!promote.isForced()) {
-            throw ErrorCode.UNAVAILABLE.failure(SiteRecord.AWAITS_OTHER);
+        } else if (!promote.isForced() || primary.wasForcedBackUnheard()) {
+            throw ErrorCode.UNAVAILABLE.failure(primary.waitIn(epoch));
         }
         return primary.confirmedIn(epoch);
     }
 
     private static SiteRecord asPrimary(SiteRecord record, long generation, SiteProgress progress) {
         long epoch = start(generation);
+        long confirmed =
+                record.phase() == Phase.FENCED ? Math.max(1, record.marks().confirmedEpoch()) : 0;
         return record.turning(Phase.PRIMARY, epoch, progress)
-                .with(record.marks().confirmedIn(0).forcedAt(progress.isDrained() ? 0 : epoch));
+                .with(record.marks().confirmedIn(confirmed).forcedAt(progress.isDrained() ? 0 : epoch));
     }
 
     private SiteRecord promote(SiteRecord record, SiteRequest.Promote promote, long epoch) {

@@ -220,6 +220,25 @@ public final class ChangeLog {
         }
     }
 
+    /**
+     * Goes on through an era, whose own changes are this commit. A watcher may hold a version of the history that was given up, so
+     * none resumes from before it. Nor does the log {@linkplain #hasEveryCommit have every commit} that one may have seen.
+     */
+    void beginEra(DiskCommand.Commit changes, Version start, long storedMillis, WriteBatch effects) {
+        append(changes, start, storedMillis, effects);
+        Segment first = segments.getFirst();
+        segments.set(
+                0,
+                new Segment(
+                        first.number,
+                        first.after,
+                        Math.max(1, first.diskIndex),
+                        first.openedMillis,
+                        first.bytesBefore,
+                        first.nextId));
+        distrustBefore(start, effects);
+    }
+
     void distrustBefore(Version version, WriteBatch effects) {
         if (hasBegun()) {
             trustedAfter = version;

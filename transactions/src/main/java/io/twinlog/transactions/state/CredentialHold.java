@@ -33,9 +33,19 @@ public final class CredentialHold {
         if (table == null) {
             return false;
         }
-        byte[] value =
-                new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
-        batch.put(DiskKeys.row(table.id(), key(occasion)), value);
+        batch.put(DiskKeys.row(table.id(), key(occasion)), value());
         return true;
+    }
+
+    /** The same row as {@link Writes}, for the change log. */
+    static byte[] asWrites(Schema schema, String occasion) {
+        ByteSink writes = new ByteSink();
+        schema.find(CredentialChanges.TABLE)
+                .ifPresent(table -> Writes.append(writes, TableRef.of(table), key(occasion), value(), null));
+        return writes.toByteArray();
+    }
+
+    private static byte[] value() {
+        return new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
     }
 }

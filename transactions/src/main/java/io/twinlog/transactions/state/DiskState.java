@@ -418,16 +418,30 @@ public final class DiskState implements DiskMachine {
         int seconds = Math.clamp(Generations.countOf(number) / 1000 - START_OF_2025, 0, HIGHEST_JUMP);
         // A standby's ids are its primary's.
         int nextId = Generations.isStandby(number) ? before.nextId() : Math.max(before.nextId() + SKIPPED_IDS, seconds);
-        SchemaEdit jump = new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of());
-        schema.apply(new SchemaChange.Edit(jump, ""), new Version(number, 0), effects);
-        // A client may hold a version of the history that was given up.
-        changeLog = changeLog.erase(effects);
-        formers = formers.inEra(number, effects);
+        SchemaChange jump =
+                new SchemaChange.Edit(new SchemaEdit(before.revision(), revision, nextId, List.of(), List.of()), "");
+        Version start = new Version(number, 0);
+        schema.apply(jump, start, effects);
         // A standby gets any lost revocation from its primary again.
         boolean follows = site != null
                 && Generations.isStandby(number)
                 && !site.progress().isNone();
-        if (CredentialHold.put(before, (follows ? CredentialHold.OF_STANDBY : "era") + "-" + number, effects)) {
+        String occasion = (follows ? CredentialHold.OF_STANDBY : "era") + "-" + number;
+        // The other site can tell by the chain of checksums whether anything was lost. Marks show feature level 8.
+        boolean keepsLog = site != null && !site.marks().equals(SiteMarks.NONE) && changeLog.hasBegun();
+        if (keepsLog) {
+            byte[] writes = CredentialHold.asWrites(before, occasion);
+            changeLog.beginEra(
+                    new DiskCommand.Commit(registration, new CallId(0, 0), new byte[0], jump, writes),
+                    start,
+                    expiryMillis(),
+                    effects);
+        } else {
+            // A client may hold a version of the history that was given up.
+            changeLog = changeLog.erase(effects);
+        }
+        formers = formers.inEra(number, effects);
+        if (CredentialHold.put(before, occasion, effects) || keepsLog) {
             // It counts as a commit, so that no node reads the credentials from a store that lacks the row.
             settledThrough = diskIndexOf(index);
             writeHead(effects);

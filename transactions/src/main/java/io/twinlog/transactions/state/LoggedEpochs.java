@@ -39,6 +39,11 @@ public final class LoggedEpochs {
                         || (!seen.history().differsFrom(end.history()) && seen.diskIndex() <= end.diskIndex()));
     }
 
+    /** Whether it has no epoch from the bound up to this one. */
+    public boolean isFirstFrom(long bound, long epoch) {
+        return bound <= epoch && entries.subMap(bound, epoch).isEmpty();
+    }
+
     public HistoryPosition endOf(long epoch) {
         return of(epoch).end;
     }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryState {
     private static final Failure NOT_PRIMARY = Generations.refusal();
-    private static final Failure AWAITS_OTHER_SITE = ErrorCode.UNAVAILABLE.failure(SiteRecord.AWAITS_OTHER);
 
     private final Safepoint safepoint;
     private final HistoryId history;
@@ -41,7 +40,7 @@ public final class MemoryState {
     private volatile int featureLevel;
     private volatile long clusterId;
     private volatile boolean schemaConfirmed;
-    private volatile boolean awaitsOtherSite;
+    private volatile String waitForOtherSite = "";
     private long registration;
     private String registeredNode = "";
     private LogWatermark committed = LogWatermark.START;
@@ -83,21 +82,21 @@ public final class MemoryState {
         return isStandby;
     }
 
-    /** See {@link SiteRecord#awaitsOtherIn}. */
-    public void setAwaitsOtherSite(boolean awaits) {
-        if (awaitsOtherSite != awaits) {
-            awaitsOtherSite = awaits;
+    /** See {@link SiteRecord#waitIn}. */
+    public void setWaitForOtherSite(String why) {
+        if (!waitForOtherSite.equals(why)) {
+            waitForOtherSite = why;
         }
     }
 
     /** Otherwise it serves only stale reads, the link and backups. */
     public boolean actsAsPrimary() {
-        return !isStandby && !awaitsOtherSite;
+        return !isStandby && waitForOtherSite.isEmpty();
     }
 
     /** Why it does not. */
     public Failure notPrimary() {
-        return isStandby ? NOT_PRIMARY : AWAITS_OTHER_SITE;
+        return isStandby ? NOT_PRIMARY : ErrorCode.UNAVAILABLE.failure(waitForOtherSite);
     }
 
     public int featureLevel() {

@@ -37,6 +37,10 @@ public record SiteRecord(
             "this primary has been reset, and waits for the link to find that the other site has not taken over."
                     + " If that site is stopped, or is still the standby, run here: twinlog standby promote --force";
 
+    public static final String AWAITS_STANDBY =
+            "this site has been forced back, and waits for the link to tell the other site, whose promotion would not outrank it."
+                    + " If that site is lost, give it up here with: twinlog standby forget";
+
     /** The ordinals are stored. */
     public enum Phase {
         PRIMARY,
@@ -165,6 +169,16 @@ public record SiteRecord(
                 && otherId != 0
                 && marks.confirmedEpoch() != 0
                 && marks.confirmedEpoch() < present;
+    }
+
+    /** Whether it has yet to serve in its generation, which the other site may not have heard of. */
+    public boolean wasForcedBackUnheard() {
+        return marks.confirmedEpoch() != 0 && marks.confirmedEpoch() < epoch;
+    }
+
+    /** What a primary {@linkplain #awaitsOtherIn waits} for, or empty. */
+    public String waitIn(long present) {
+        return !awaitsOtherIn(present) ? "" : wasForcedBackUnheard() ? AWAITS_STANDBY : AWAITS_OTHER;
     }
 
     /** Whether the cluster has ever been one of two sites. */

@@ -5,12 +5,19 @@ import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.TableBuilder;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.world.Time;
+import io.twinlog.standby.ExtraCommits;
 import io.twinlog.standby.Sites;
+import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,18 +72,21 @@ class LostSeatsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 7})
-    void aPrimarysStandbyKeepsItsTablesUntilItIsCopiedAgain(long epochAbove) {
+    void aPrimarysStandbyGoesOnFollowing(long epochAbove) {
+        pair.await(pair.at(east)
+                .tables()
+                .createAsync(Pair.definition(TableBuilder.diskTable(CredentialChanges.TABLE))
+                        .build()));
         pair.follow();
         write(east, "a");
-        pair.awaitSameTables();
         goOnWithoutASeat(east, epochAbove);
+        pair.await(pair.at(east)
+                .tables()
+                .createAsync(Pair.definition(TableBuilder.diskTable("later")).build()));
         Version last = write(east, "b");
 
-        west.await("it says why it waits", () -> pair.recordOf(west).problem().contains("--discard"));
-        assertThat(pair.staleCount(pair.at(west), DISK, "a")).isEqualTo(1);
-
-        pair.await(Sites.start(pair.site(west), pair.site(east), true));
-        pair.awaitPhase(west, Phase.FOLLOWING);
+        pair.awaitSameTables();
+        assertThat(pair.news).noneMatch(line -> line.contains("cannot follow"));
         assertThat(pair.switchTo(west).version()).isGreaterThan(last);
         assertThat(pair.staleCount(pair.at(west), DISK, "b")).isEqualTo(1);
     }
@@ -98,8 +108,56 @@ class LostSeatsTest {
 
         assertTakesNoWrites(east);
         pair.startLink();
-        east.await("it says why it waits", () -> pair.recordOf(east).problem().contains("--discard"));
         write(west, "b");
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        pair.awaitSameTables();
+    }
+
+    @Test
+    void anOldSiteStillExportsItsExtraCommits() {
+        pair.follow().task().kill();
+        write(east, "extra");
+        pair.await(pair.site(west).promote(true, 0));
+        goOnWithoutASeat(east, 0);
+        pair.startLink();
+
+        east.await("it says why it waits", () -> pair.recordOf(east).problem().contains("export"));
+        assertThat(pair.await(pair.await(ExtraCommits.of(pair.site(east), pair.site(west)))
+                        .next()))
+                .hasSize(1);
+    }
+
+    @Test
+    void aWatchFromBeforeTheEraGetsAGapFromEitherSitesVersion() {
+        pair.follow();
+        Version atEast = write(east, "a");
+        pair.switchTo(west);
+        Version atWest = write(west, "b");
+        write(west, "c");
+        goOnWithoutASeat(west, 0);
+        write(west, "d");
+
+        for (Version after : List.of(atEast, atWest)) {
+            List<WatchEvent> events = new ArrayList<>();
+            pair.await(pair.at(west).watchAsync(DISK, List.of(), after, events::add));
+            west.runFor(Time.SECOND);
+            assertThat(events).hasAtLeastOneElementOfType(WatchEvent.Gap.class);
+        }
+    }
+
+    @Test
+    void aFirstCopyBeginsAgainIfItsRowsMayBeOfLostCommits() {
+        SiteLimitsTest.load(pair, 35_000);
+        pair.await(Sites.start(pair.site(west), pair.site(east), false));
+        SimulatedClient link = pair.startLink();
+        pair.awaitPhase(west, Phase.COPYING);
+        link.task().kill();
+
+        goOnWithoutASeat(east, 0);
+        pair.startLink();
+
+        pair.awaitPhase(west, Phase.FOLLOWING);
+        assertThat(pair.news).anyMatch(line -> line.contains("The copy begins again"));
     }
 
     @Test
@@ -109,7 +167,8 @@ class LostSeatsTest {
         goOnWithoutASeat(east, seen);
         assertTakesNoWrites(east);
 
-        pair.await(pair.site(east).promote(true, 0));
+        assertThatThrownBy(() -> pair.await(pair.site(east).promote(true, 0))).hasMessageContaining("standby forget");
+        pair.await(pair.site(east).forgetOther());
 
         assertThat(write(east, "a").epoch()).isGreaterThan(seen);
     }

@@ -1,9 +1,9 @@
 package io.twinlog.simulation.sites;
 
 import static io.twinlog.simulation.sites.Pair.DISK;
+import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
@@ -21,13 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** Switches that are taken back, repeated or given to the wrong site. */
 class OddSwitchesTest extends SiteScenario {
-    private void fenceAndDrain() {
-        SimulatedClient link = pair.follow();
-        pair.await(pair.site(east).fence());
-        west.await("it has all", () -> pair.recordOf(west).progress().isDrained());
-        link.task().kill();
-    }
-
     /** The east goes on as a primary, and has a commit that the west lacks. */
     private Version forceWestUnheard() {
         pair.follow().task().kill();
@@ -43,29 +36,6 @@ class OddSwitchesTest extends SiteScenario {
                     .forEach(record -> versions.add(record.commit().version()));
         }
         return versions;
-    }
-
-    @Test
-    void aFenceThatWasTakenBackDoesNotCountForTheNextSwitch() {
-        fenceAndDrain();
-        force(east);
-        Version late = write(east, "late");
-
-        assertRefused(Sites.switchTo(pair.site(west), pair.site(east)), "nothing was changed");
-        pair.await(pair.site(east).fence());
-        assertRefused(pair.site(west).promote(false, 0), "not known to be fenced");
-
-        pair.startLink();
-        assertThat(pair.await(pair.site(west).promote(false, 0)).version()).isGreaterThan(late);
-        assertThat(pair.staleCount(pair.at(west), DISK, "late")).isEqualTo(1);
-    }
-
-    @Test
-    void norDoesItForAPromotion() {
-        fenceAndDrain();
-        force(east);
-
-        assertRefused(pair.site(west).promote(false, 0), "not known to be fenced");
     }
 
     @Test
@@ -85,7 +55,7 @@ class OddSwitchesTest extends SiteScenario {
         forceWestUnheard();
         Version own = write(west, "own");
         pair.await(pair.site(east).fence());
-        force(east);
+        forceBackWithNoLink(east);
 
         pair.startLink();
 
@@ -98,10 +68,10 @@ class OddSwitchesTest extends SiteScenario {
     void andFollowsAgainIfItHasNone() {
         forceWestUnheard();
         pair.await(pair.site(east).fence());
-        force(east);
-        write(east, "later");
+        forceBackWithNoLink(east);
 
         pair.startLink();
+        write(east, "later");
 
         pair.awaitPhase(west, Phase.FOLLOWING);
         pair.awaitSameTables();
@@ -114,10 +84,10 @@ class OddSwitchesTest extends SiteScenario {
         force(west);
         write(west, "before");
         pair.await(pair.site(west).fence());
-        force(west);
-        write(west, "after");
+        forceBackWithNoLink(west);
 
         pair.startLink();
+        write(west, "after");
 
         pair.awaitPhase(east, Phase.FOLLOWING);
         pair.awaitSameTables();
@@ -197,14 +167,34 @@ class OddSwitchesTest extends SiteScenario {
     }
 
     @Test
-    @KnownBug(journal = "two-forced-promotions-can-lower-the-epoch", failsWith = "the later primary's version")
-    void aForcedPromotionOutranksAPrimaryThatWasForcedBackUnheard() {
+    void aSiteThatIsForcedBackServesOnlyOnceItsStandbyWouldOutrankIt() {
         pair.follow().task().kill();
         pair.await(pair.site(east).fence());
-        force(east);
+        forceBackWithNoLink(east);
+        forceBackWithNoLink(east);
+        assertRefused(put(pair.at(east), DISK, "a", 1), "standby forget");
+
+        SimulatedClient link = pair.startLink();
         Version last = write(east, "a");
+        link.task().kill();
         east.nodes().forEach(SimulatedNode::kill);
 
-        assertThat(force(west).version()).as("the later primary's version").isGreaterThan(last);
+        assertThat(force(west).version()).isGreaterThan(last);
+    }
+
+    @Test
+    void orOnceThatIsGivenUpWhichCostsNoNewCopy() {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).fence());
+        forceBackWithNoLink(east);
+
+        pair.await(pair.site(east).forgetOther());
+        write(east, "a");
+
+        assertThat(pair.await(Sites.start(pair.site(west), pair.site(east), false))
+                        .is(Phase.FOLLOWING))
+                .isTrue();
+        pair.startLink();
+        pair.awaitSameTables();
     }
 }

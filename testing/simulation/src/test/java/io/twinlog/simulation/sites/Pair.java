@@ -10,6 +10,9 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.Node;
+import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.simulation.SimulatedClient;
@@ -54,6 +57,13 @@ final class Pair implements AutoCloseable {
         await(db.tables().createAsync(definition(TableBuilder.diskTable(DISK)).build()));
         await(db.tables()
                 .createAsync(definition(TableBuilder.memoryTable(MEMORY)).build()));
+    }
+
+    static Pair atLevel7() {
+        return new Pair(SimulatedCluster.start(
+                1,
+                3,
+                node -> new NodeSettings(node.withHighestLevel(FeatureLevel.RELEASE_0_8), EngineSettings.DEFAULT)));
     }
 
     static TableBuilder definition(TableBuilder table) {

@@ -85,7 +85,7 @@ class SiteAnswersTest extends SiteScenario {
                 .forEach(pair::await);
         Twinlog writer = pair.atBoth();
         for (int write = 0; write < 200; write++) {
-            east.world().after(write * 20 * MILLISECOND, () -> {
+            east.world().after(write * 20L * MILLISECOND, () -> {
                 var _ = put(writer, DISK, "busy", 1);
             });
         }

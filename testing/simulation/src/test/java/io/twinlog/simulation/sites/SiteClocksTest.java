@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Steps;
 import io.twinlog.simulation.SimulatedClient;
-import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.world.Uplink;
 import io.twinlog.standby.Sites;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -20,10 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a standby decides rests on a wall clock. */
 class SiteClocksTest extends SiteScenario {
-    private static void jump(SimulatedCluster site, Duration step) {
-        site.nodes().forEach(node -> node.host().jumpWallClock(step.toMillis()));
-    }
-
     private void putLasting(String table, Duration life) {
         Steps steps = new Steps();
         steps.put(table, with("id", "lasting").and("count", 1)).ttl(life);
@@ -43,22 +38,6 @@ class SiteClocksTest extends SiteScenario {
         west.runFor(10 * SECOND);
 
         assertThat(pair.staleCount(pair.at(west), DISK, "lasting")).isEqualTo(1);
-    }
-
-    @Test
-    void aStepBackMakesNoOldFenceCount() {
-        SimulatedClient link = pair.follow();
-        pair.await(pair.site(east).fence());
-        west.await("it has all", () -> pair.recordOf(west).progress().isDrained());
-        link.task().kill();
-        force(east);
-        write(east, "late");
-        long age = pair.await(pair.site(west).look()).nowMillis()
-                - pair.recordOf(west).progress().currentAtMillis();
-
-        jump(west, Duration.ofMillis(-age).minusSeconds(3));
-
-        assertRefused(pair.site(west).promote(false, 0), "not known to be fenced");
     }
 
     @Test

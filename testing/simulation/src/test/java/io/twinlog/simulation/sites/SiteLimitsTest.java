@@ -79,7 +79,7 @@ class SiteLimitsTest extends SiteScenario {
     @Test
     void soIsOneOfTheMostRows() {
         Twinlog db = pair.at(east);
-        load(db, Limits.WRITES);
+        load(pair, Limits.WRITES);
         pair.follow();
         Steps steps = new Steps();
         steps.deletePrefix(DISK, Columns.NONE);
@@ -90,7 +90,8 @@ class SiteLimitsTest extends SiteScenario {
         awaitRow("later");
     }
 
-    private void load(Twinlog db, int rows) {
+    static void load(Pair pair, int rows) {
+        Twinlog db = pair.at(pair.east);
         for (int first = 0; first < rows; first += 1000) {
             Steps steps = new Steps();
             IntStream.range(first, first + 1000)
@@ -123,7 +124,7 @@ class SiteLimitsTest extends SiteScenario {
         east.nodes().forEach(node -> node.logDisk().setLongestFlush(900 * MILLISECOND));
         Twinlog writer = pair.atBoth();
         for (int row = 0; row < 50; row++) {
-            east.world().after(row * 50 * MILLISECOND, () -> {
+            east.world().after(row * 50L * MILLISECOND, () -> {
                 var _ = put(writer, DISK, "busy", 1);
             });
         }
@@ -138,7 +139,7 @@ class SiteLimitsTest extends SiteScenario {
     @Test
     void aFirstCopyBeginsWhileAnIndexIsBuilt() {
         Twinlog db = pair.at(east);
-        load(db, 30_000);
+        load(pair, 30_000);
         pair.await(Sites.start(pair.site(west), pair.site(east), false));
         pair.await(db.tables().startIndexAsync(DISK, new IndexDefinition("by_count", List.of("count"), false)));
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
-import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
@@ -19,13 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site is at feature level 8 while the other is at 7. */
 class SiteUpgradeTest {
-    private static Pair atLevel7() {
-        return new Pair(SimulatedCluster.start(
-                1,
-                3,
-                node -> new NodeSettings(node.withHighestLevel(FeatureLevel.RELEASE_0_8), EngineSettings.DEFAULT)));
-    }
-
     private static void upgrade(SimulatedCluster site) {
         for (SimulatedNode node : site.nodes()) {
             node.setSettings(new NodeSettings(
@@ -44,7 +36,7 @@ class SiteUpgradeTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void eitherSiteMayGoFirst(boolean primaryFirst) {
-        try (Pair pair = atLevel7()) {
+        try (Pair pair = Pair.atLevel7()) {
             pair.follow();
             Twinlog db = pair.atBoth();
             long epoch = pair.await(put(db, MEMORY, "a", 1)).epoch();
@@ -67,7 +59,7 @@ class SiteUpgradeTest {
 
     @Test
     void aStandbySaysThatItNeedsItsUpgradeForTheLargestCommit() {
-        try (Pair pair = atLevel7()) {
+        try (Pair pair = Pair.atLevel7()) {
             SiteLimitsTest.createFiles(pair);
             pair.follow();
 

@@ -266,7 +266,8 @@ class StandbyTest {
         link.task().kill();
         west.nodes().forEach(SimulatedNode::kill);
 
-        assertThat(Generations.of(pair.await(pair.site(east).promote(true, 0)).epoch()))
+        assertRefused(pair.site(east).promote(true, 0), "standby forget");
+        assertThat(Generations.of(pair.await(pair.site(east).forgetOther()).epoch()))
                 .isGreaterThan(Generations.of(promoted));
     }
 
