@@ -15,6 +15,8 @@ public enum Cause {
 
     USER_DISABLED("its user is disabled, or has just been removed"),
     USER_CHANGED("its user lost the password, a role or the client ID, or has another tenant"),
+    USER_IN_DOUBT("its broker missed changes that the change log could not give, so its user may have lost something"),
+    NO_USERS("the table of users is missing"),
     BANNED("the client ID is banned"),
     FORBIDDEN_TOPIC("it may not publish to a topic, or to that of its will"),
     BY_BROKER("the broker itself refused or closed it, and its log may say why"),

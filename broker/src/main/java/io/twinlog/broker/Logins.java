@@ -10,6 +10,8 @@ import io.twinlog.broker.policy.Policy;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.Collections;
@@ -206,14 +208,11 @@ public final class Logins implements AutoCloseable {
     /** Fails with {@link Denied} if a change since the resumption was made has ended it. The present row must have accepted the login. */
     CompletableFuture<?> checkMissedChanges(Login login, Resumption earlier) {
         return CompletableFuture.completedFuture(Objects.requireNonNull(history))
-                .thenComposeAsync(known -> known.hasEnded(earlier, backdate(login, earlier)), thread)
-                .thenAccept(hasEnded -> {
-                    if (hasEnded) {
-                        throw new Denied(
-                                Denied.Reason.BAD_USER,
-                                "the user lost something that the connection needs, or the change log is too short to tell");
-                    }
-                });
+                .thenComposeAsync(known -> known.endOf(earlier, backdate(login, earlier)), thread)
+                .thenAccept(end -> end.ifPresent(cause -> {
+                    login.refusal = cause;
+                    throw new Denied(Denied.Reason.BAD_USER, cause.description());
+                }));
     }
 
     /**
@@ -232,24 +231,24 @@ public final class Logins implements AutoCloseable {
     void onLoss(UserLoss loss) {
         thread.execute(() -> {
             quietSince = loss.version();
-            applyAfterARead(loss);
+            applyAfterARead(loss, Cause.USER_CHANGED);
         });
     }
 
     /** A will needs the present row, and so does a password that another hash accepts now. */
-    private void applyAfterARead(UserLoss loss) {
+    private void applyAfterARead(UserLoss loss, Cause ifEnabled) {
         if (!accounts.containsKey(loss.user())) {
             return;
         }
         var unused = reads.read(loss.user(), true).whenComplete((row, error) -> {
             if (error != null) {
-                applyAfterARead(loss);
+                applyAfterARead(loss, ifEnabled);
                 return;
             }
             for (Login login : acceptedBefore(loss.user(), loss.version())) {
                 boolean keepsItsHash = login.grant != null && login.grant.isBackedBy(row);
                 if (loss.ends(login.clientId, keepsItsHash ? login.hashFingerprint() : "")) {
-                    refuse(login, Verdict.BAD_USER);
+                    refuse(login, Verdict.BAD_USER, Objects.requireNonNull(login.account).row, ifEnabled);
                 }
             }
         });
@@ -262,9 +261,9 @@ public final class Logins implements AutoCloseable {
                 .recall(
                         since,
                         until,
-                        this::applyAfterARead,
+                        loss -> applyAfterARead(loss, Cause.USER_CHANGED),
                         () -> List.copyOf(accounts.keySet())
-                                .forEach(user -> applyAfterARead(UserLoss.ofAll(user, until))));
+                                .forEach(user -> applyAfterARead(UserLoss.ofAll(user, until), Cause.USER_IN_DOUBT)));
     }
 
     private List<Login> acceptedBefore(String user, Version version) {
@@ -281,7 +280,8 @@ public final class Logins implements AutoCloseable {
 
     /** The user was disabled or deleted. That ends its earlier logins, even if it is back by the next read. */
     void onRemoval(String user, Version at) {
-        thread.execute(() -> acceptedBefore(user, at).forEach(login -> refuse(login, Verdict.BAD_USER, User.DISABLED)));
+        thread.execute(() -> acceptedBefore(user, at)
+                .forEach(login -> refuse(login, Verdict.BAD_USER, User.DISABLED, Cause.USER_CHANGED)));
     }
 
     /**
@@ -464,6 +464,9 @@ public final class Logins implements AutoCloseable {
             login.isExternal = true;
             login.rights = Rights.UNCHECKED;
             login.onVerdict(Verdict.UNKNOWN_USER);
+        } else if (row.state() == User.State.NO_TABLE && login.kind != Kind.SAME_HASH && !login.verdict.isDone()) {
+            // A device that is told of a wrong password may never try again.
+            fail(login, TwinlogException.of(ErrorCode.UNAVAILABLE, Cause.NO_USERS.description()));
         } else if (match.isEmpty() && (login.kind != Kind.ENABLED || row.state() != User.State.ENABLED)) {
             refuse(login, Verdict.BAD_USER);
         } else if (login.clientId != null && !row.mayUse(login.clientId)) {
@@ -505,10 +508,11 @@ public final class Logins implements AutoCloseable {
 
     /** Revokes a login that was accepted before, or is external. Its will is then judged by what is left of its user, if that still has its password. */
     private void refuse(Login login, Verdict why) {
-        refuse(login, why, login.account == null ? User.MISSING : login.account.row);
+        refuse(login, why, login.account == null ? User.MISSING : login.account.row, Cause.USER_CHANGED);
     }
 
-    private void refuse(Login login, Verdict why, User row) {
+    /** @param ifEnabled the cause if it was accepted before, and its user is still enabled */
+    private void refuse(Login login, Verdict why, User row, Cause ifEnabled) {
         Login.Listener listener = login.grant == null && !login.isExternal ? null : login.listener;
 
         if (listener != null && login.grant != null && login.grant.isBackedBy(row)) {
@@ -518,7 +522,7 @@ public final class Logins implements AutoCloseable {
         } else {
             login.rights = login.computeRights();
         }
-        login.refusal = causeOfRefusal(row, login.grant != null || login.kind == Kind.SAME_HASH);
+        login.refusal = causeOfRefusal(row, login.grant != null || login.kind == Kind.SAME_HASH, ifEnabled);
         remove(login);
         login.grant = null;
         login.isExternal = false;
@@ -528,11 +532,12 @@ public final class Logins implements AutoCloseable {
         }
     }
 
-    private static Cause causeOfRefusal(User row, boolean wasAccepted) {
+    private static Cause causeOfRefusal(User row, boolean wasAccepted, Cause ifEnabled) {
         return switch (row.state()) {
             case MISSING -> wasAccepted ? Cause.USER_DISABLED : Cause.UNKNOWN_USER;
+            case NO_TABLE -> Cause.NO_USERS;
             case DISABLED -> Cause.USER_DISABLED;
-            case ENABLED -> wasAccepted ? Cause.USER_CHANGED : Cause.WRONG_PASSWORD;
+            case ENABLED -> wasAccepted ? ifEnabled : Cause.WRONG_PASSWORD;
         };
     }
 

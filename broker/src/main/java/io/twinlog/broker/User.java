@@ -28,11 +28,14 @@ record User(
         Map<Subject, Policy> policies) {
     enum State {
         MISSING,
+        /** The whole table is missing. That leaves nobody to the broker's own checks, as a missing row can. */
+        NO_TABLE,
         DISABLED,
         ENABLED
     }
 
     static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), Map.of());
+    static final User NO_TABLE = new User(State.NO_TABLE, List.of(), Set.of(), null, List.of(), Map.of());
     static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), Map.of());
 
     boolean mayUse(String clientId) {

@@ -46,18 +46,19 @@ final class UserHistory {
     }
 
     /**
-     * True also if the log no longer goes back far enough to tell. Release 0.7 never renewed a ticket, so most of its tickets are
+     * Why it has ended, if it has. So it has if the log no longer goes back far enough to tell. Release 0.7 never renewed a ticket, so most of its tickets are
      * older than the log, and pass then.
      *
      * @param until later changes reach the connection as news
      */
-    CompletableFuture<Boolean> hasEnded(Resumption connection, Version until) {
+    CompletableFuture<Optional<Cause>> endOf(Resumption connection, Version until) {
         Version since = sinceOf(connection);
         return losses(since, until)
                 .thenApply(known -> known.map(all -> all.getOrDefault(connection.user(), List.of()).stream()
                                 .anyMatch(loss -> loss.version().compareTo(since) > 0
                                         && loss.ends(connection.standing().clientId(), connection.hashFingerprint())))
-                        .orElse(connection.userVersion() != null));
+                        .map(hasLost -> Optional.of(Cause.USER_CHANGED).filter(cause -> hasLost))
+                        .orElse(Optional.of(Cause.USER_IN_DOUBT).filter(cause -> connection.userVersion() != null)));
     }
 
     static Version sinceOf(Resumption connection) {

@@ -162,10 +162,13 @@ public final class Users {
         if (Rows.is(error, ErrorCode.TOO_LARGE)) {
             return findByHalves(db, names);
         }
-        return Rows.is(error, ErrorCode.NO_SUCH_TABLE)
-                        && String.valueOf(error.getMessage()).contains(table)
-                ? CompletableFuture.completedFuture(Collections.nCopies(names.size(), User.DISABLED))
-                : CompletableFuture.failedFuture(error);
+        if (Rows.is(error, ErrorCode.NO_SUCH_TABLE)
+                && String.valueOf(error.getMessage()).contains(table)) {
+            warnings.accept("The table " + table
+                    + " is missing, so every device is closed or refused. Restore it from a backup");
+            return CompletableFuture.completedFuture(Collections.nCopies(names.size(), User.NO_TABLE));
+        }
+        return CompletableFuture.failedFuture(error);
     }
 
     /** A name that no row can have must not fail the others. */

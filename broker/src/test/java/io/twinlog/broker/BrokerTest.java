@@ -671,7 +671,7 @@ class BrokerTest {
     @Test
     void aTableThatIsGoneHasNoUsersAndIsNoOutage() {
         assertThat(new Users("dropped", warning -> {}).find(db, List.of("ada")).join())
-                .containsExactly(User.DISABLED);
+                .containsExactly(User.NO_TABLE);
     }
 
     @Test

@@ -122,6 +122,30 @@ class UndoneChangesTest {
         assertThat(closed).succeedsWithin(PATIENCE);
     }
 
+    @Test
+    void andSaysSoWithoutBlamingItsUser() {
+        aGapThatTheLogCannotFillEndsEveryConnection();
+
+        assertThat(broker.endings().count(Ending.Kind.DISCONNECTION, Cause.USER_IN_DOUBT))
+                .isOne();
+    }
+
+    @Test
+    void aMissingTableOfUsersDoesNotPassForAWrongPassword() {
+        try {
+            behindDuring(() -> db.tables().drop(USERS)).join();
+
+            assertThat(broker.endings().count(Ending.Kind.DISCONNECTION, Cause.NO_USERS))
+                    .isOne();
+            assertThat(broker.admit(request("ada"), why -> {}))
+                    .failsWithin(PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("the table of users is missing");
+        } finally {
+            BrokerTables.create(db, "mqtt").join();
+        }
+    }
+
     private boolean staysThrough(Runnable changes) {
         CompletableFuture<?> closed = behindDuring(changes);
         Connection later = broker.admit(request("ada", "pump-later"), why -> {}).join();

@@ -96,6 +96,11 @@ public record DeviceReport(
     /** A broker learns no tenant from a login that fails. */
     private static @Nullable String tenantOf(Scope scope, Ending ending) {
         return ending.tenant() != null
+                        || scope.db()
+                                .tables()
+                                .schema()
+                                .find(scope.users().table())
+                                .isEmpty()
                 ? ending.tenant()
                 : scope.db()
                         .reads()
