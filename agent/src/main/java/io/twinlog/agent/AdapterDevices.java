@@ -8,6 +8,7 @@ import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener;
 import io.twinlog.broker.Connector;
 import io.twinlog.broker.Handshake;
+import io.twinlog.broker.Receipts;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.Resumption;
 import io.twinlog.server.json.Json;
@@ -114,13 +115,22 @@ final class AdapterDevices {
         return held.session().record(sharing);
     }
 
-    void release(String connection, Cause why, Reply reply) {
+    /** From now on only the adapter knows which of them are open. If it dies, none is left. */
+    String lendReceipts(String connection) {
+        return holderOf(connection).map(Device::lendReceipts).orElse("");
+    }
+
+    /** @param receipts null if the adapter keeps none, or the device had left when it got them */
+    void release(String connection, @Nullable String receipts, Cause why, Reply reply) {
         reply.exempt();
         holderOf(connection)
                 .ifPresentOrElse(
                         device -> {
                             device.noteEnd(why);
-                            device.release(() -> reply.send(json -> json.writeBooleanField("released", true)));
+                            Json.Output answer = device.takeBack(receipts)
+                                    .map(flaw -> Answers.error("bad_request", null, flaw))
+                                    .orElse(json -> json.writeBooleanField("released", true));
+                            device.release(() -> reply.send(answer));
                         },
                         () -> reply.send(json -> json.writeBooleanField("released", false)));
     }
@@ -192,6 +202,7 @@ final class AdapterDevices {
         private int indexInDevices = devices.size();
         private CompletableFuture<?> gone = DONE;
         private String connectionId = "";
+        private String lentReceipts = "";
         private boolean hasUntoldChange;
         private boolean isClosed;
 
@@ -367,6 +378,26 @@ final class AdapterDevices {
             return sharesTopics
                     ? sharedTopics.of(open.login())
                     : json -> Answers.topics(open.login().computeRights()).writeTo(json);
+        }
+
+        String lendReceipts() {
+            Receipts receipts = Objects.requireNonNull(connection).receipts();
+            String open = receipts.text();
+            if (!open.isEmpty()) {
+                lentReceipts = open;
+                receipts.replaceWith("");
+            }
+            return lentReceipts;
+        }
+
+        /** Gives what is wrong with the first that cannot be read. The others count all the same. */
+        Optional<String> takeBack(@Nullable String given) {
+            boolean areUnused = version > BrokerVersions.UNNAMED && !lentReceipts.isEmpty();
+            return given == null && !areUnused
+                    ? Optional.empty()
+                    : Objects.requireNonNull(connection)
+                            .receipts()
+                            .replaceWithReadable(given == null ? lentReceipts : given);
         }
 
         boolean isHeldBy(AdapterDevices socket) {

@@ -100,18 +100,12 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
                 ask(
                         connection,
                         reply,
-                        held -> recorded(devices.record(held, others)).thenApply(fields -> json -> {
-                            fields.writeTo(json);
-                            json.writeStringField("receipts", held.receipts().text());
-                        }));
+                        held -> recorded(devices.record(held, others))
+                                .thenApplyAsync(fields -> withReceipts(fields, connection), link::onThread));
             case Messages.Admit(var request) -> devices.admit(request, clock.longestWait(), reply);
             case Messages.Resume(String ticket, boolean sharesTopics) -> devices.resume(ticket, sharesTopics, reply);
-            case Messages.Release(String connection, String receipts, var why) -> {
-                if (receipts != null) {
-                    devices.held(connection).ifPresent(held -> held.receipts().replaceWith(receipts));
-                }
-                devices.release(connection, why, reply);
-            }
+            case Messages.Release(String connection, String receipts, var why) ->
+                devices.release(connection, receipts, why, reply);
             case Messages.Discarded(String connection, var others) -> {
                 List<String> all =
                         Stream.concat(Stream.of(broker.name()), others.stream()).toList();
@@ -132,6 +126,14 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static CompletableFuture<Json.Output> recorded(CompletableFuture<?> write) {
         return write.thenApply(_ -> json -> json.writeBooleanField("recorded", true));
+    }
+
+    private Json.Output withReceipts(Json.Output fields, String connection) {
+        String receipts = devices.lendReceipts(connection);
+        return json -> {
+            fields.writeTo(json);
+            json.writeStringField("receipts", receipts);
+        };
     }
 
     /** Answers a request about the stored session of a connection that this socket holds. */

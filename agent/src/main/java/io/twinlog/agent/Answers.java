@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.broker.Connection;
 import io.twinlog.broker.ConnectionListener.Why;
+import io.twinlog.broker.Fate;
 import io.twinlog.broker.Resumption;
 import io.twinlog.broker.SessionClaim;
 import io.twinlog.broker.policy.Rights;
@@ -39,7 +40,8 @@ final class Answers {
     static Json.Output judged(SessionClaim.Verdict verdict) {
         return out -> {
             out.writeStringField("fate", Json.label(verdict.fate()));
-            out.writeBooleanField("stale", verdict.isStale());
+            // An adapter of version 7 reads only this, and then destroys the session with its messages.
+            out.writeBooleanField("stale", verdict.fate() == Fate.ENDED);
             out.writeStringField("stamp", verdict.newStamp());
         };
     }

@@ -42,7 +42,6 @@ final class ArtemisSide {
     private static final VarHandle MANAGER = field("protocolManager", MQTTProtocolManager.class);
     private static final VarHandle DESTROYED = PrivateFields.find(MQTTConnection.class, "destroyed", boolean.class);
     private static final long POLL_MILLIS = 5;
-    private static final long JOURNAL_SECONDS = 5;
 
     final MQTTConnection connection;
 
@@ -148,7 +147,7 @@ final class ArtemisSide {
                 done.complete(false);
             }
         });
-        return done.completeOnTimeout(false, JOURNAL_SECONDS, TimeUnit.SECONDS);
+        return done;
     }
 
     boolean hasAccepted(String clientId, int number) {

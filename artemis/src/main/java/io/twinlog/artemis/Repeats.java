@@ -1,5 +1,6 @@
 package io.twinlog.artemis;
 
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
@@ -7,28 +8,80 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.util.ReferenceCountUtil;
 import io.twinlog.broker.Receipts;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Keeps a connection's {@link Receipts}, by which a broker knows a message of QoS 2 that another has accepted. */
 final class Repeats {
     private final Receipts receipts;
     private final LocalReceipts local;
+    private final OpenExchanges open;
 
     /** The digests of the messages that Artemis has yet to answer, by their numbers. */
     private final Map<Integer, Integer> unanswered = new HashMap<>();
 
-    Repeats(Receipts receipts, LocalReceipts local) {
+    /** Set by its CONNACK. */
+    private OptionalLong acceptedAtNanos = OptionalLong.empty();
+
+    Repeats(Receipts receipts, LocalReceipts local, OpenExchanges open) {
+        this.open = open;
         this.local = local;
         this.receipts = receipts;
     }
 
+    /** Passes a packet on to Artemis, or answers it if it is a repeat. */
+    void onRead(MqttMessage packet, Consumer<MqttMessage> artemis, Consumer<MqttMessage> device) {
+        if (packet.decoderResult().isFailure()) {
+            artemis.accept(packet);
+            return;
+        }
+        Optional<MqttMessage> answer = Optional.empty();
+        synchronized (this) {
+            int released = numberIn(packet, MqttMessageType.PUBREL);
+            boolean isMessage = packet instanceof MqttPublishMessage;
+            acceptedAtNanos.ifPresent(at -> receipts.notePacket(
+                    Duration.ofNanos(System.nanoTime() - at),
+                    isMessage && packet.fixedHeader().isDup(),
+                    released));
+            if (released != 0 || (isMessage && packet.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE)) {
+                try {
+                    if (!open.enter(this)) {
+                        ReferenceCountUtil.release(packet);
+                        return;
+                    }
+                    answer = note(packet);
+                } finally {
+                    leaveIfAnswered();
+                }
+            }
+        }
+        answer.ifPresentOrElse(device, () -> artemis.accept(packet));
+    }
+
+    /** Zero if it is of another type. */
+    private static int numberIn(MqttMessage packet, MqttMessageType type) {
+        return packet.fixedHeader().messageType() == type
+                        && packet.variableHeader() instanceof MqttMessageIdVariableHeader header
+                ? header.messageId()
+                : 0;
+    }
+
+    private void leaveIfAnswered() {
+        if (unanswered.isEmpty()) {
+            open.leave(this);
+        }
+    }
+
     /** Gives the answer to a repeat, which Artemis must not get. */
-    synchronized Optional<MqttMessage> onRead(MqttMessage packet) {
-        if (packet instanceof MqttPublishMessage message && packet.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE) {
+    private Optional<MqttMessage> note(MqttMessage packet) {
+        if (packet instanceof MqttPublishMessage message) {
             int number = message.variableHeader().packetId();
             int digest = Receipts.digest(
                     message.variableHeader().topicName(), message.payload().nioBuffer());
@@ -42,17 +95,19 @@ final class Repeats {
             if (unanswered.put(number, digest) == null) {
                 local.onPublish(number, digest);
             }
-        } else if (packet.variableHeader() instanceof MqttMessageIdVariableHeader header
-                && packet.fixedHeader().messageType() == MqttMessageType.PUBREL) {
-            unanswered.remove(header.messageId());
-            receipts.released(header.messageId());
-            local.spend(header.messageId());
+        } else {
+            int number = numberIn(packet, MqttMessageType.PUBREL);
+            unanswered.remove(number);
+            receipts.released(number);
+            local.spend(number);
         }
         return Optional.empty();
     }
 
     synchronized void onWrite(Object packet) {
-        if (packet instanceof MqttMessage answer
+        if (packet instanceof MqttConnAckMessage) {
+            acceptedAtNanos = OptionalLong.of(System.nanoTime());
+        } else if (packet instanceof MqttMessage answer
                 && answer.fixedHeader().messageType() == MqttMessageType.PUBREC
                 && answer.variableHeader() instanceof MqttMessageIdVariableHeader header) {
             Integer digest = unanswered.remove(header.messageId());
@@ -62,6 +117,7 @@ final class Repeats {
             if (digest != null && !isRefusal) {
                 receipts.accepted(header.messageId(), digest);
             }
+            leaveIfAnswered();
         }
     }
 
@@ -77,5 +133,6 @@ final class Repeats {
             }
         });
         unanswered.clear();
+        leaveIfAnswered();
     }
 }

@@ -19,6 +19,7 @@ final class Store implements AutoCloseable {
     final SubscriptionQueues subscriptions;
     final @Nullable SharedQueues queues;
     final LocalIds ids = new LocalIds();
+    final OpenExchanges exchanges = new OpenExchanges();
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
     final SessionAuditor auditor;

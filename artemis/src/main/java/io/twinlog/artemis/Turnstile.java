@@ -238,7 +238,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         } else if (known == null) {
             artemis.read(sessionId, packet);
         } else {
-            known.onRead(packet).ifPresentOrElse(this::answerRepeat, () -> artemis.read(sessionId, packet));
+            known.onRead(packet, rest -> artemis.read(sessionId, rest), this::answerRepeat);
         }
     }
 
@@ -349,7 +349,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 if (artemis.wouldResume(connect())) {
                     local.resume(receipts);
                 }
-                repeats = new Repeats(receipts, local);
+                repeats = new Repeats(receipts, local, store.exchanges);
             }
             return DONE;
         });

@@ -99,6 +99,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             }
 
             @Override
+            public void preDeActivate() {
+                Optional.ofNullable(store).ifPresent(open -> open.exchanges.stop(open.broker));
+            }
+
+            @Override
             public void deActivate() {
                 Optional.ofNullable(store).ifPresent(Store::onInactive);
             }

@@ -269,6 +269,26 @@ class MovingDevicesTest extends MovingDevice {
     }
 
     @Test
+    void aRepeatArrivesOnceThoughItsFirstBrokerWasStoppedUnderLoad() throws Exception {
+        tap();
+        int count = 300;
+        BareClient first = connect(home, false);
+        for (int number = 1; number <= count; number++) {
+            first.send(sale(topic, false, 0, number));
+        }
+        assertThat(first.next(MqttMessageType.PUBREC)).isPresent();
+        home.server().stop();
+        home.server().start();
+
+        BareClient moved = connect(away, false);
+        for (int number = 1; number <= count; number++) {
+            assertThat(moved.send(sale(topic, true, 0, number)).next(MqttMessageType.PUBREC))
+                    .isPresent();
+        }
+        assertThat(tapped()).isEqualTo(count);
+    }
+
+    @Test
     void aNumberThatARestoreHasRevivedDropsNoNewMessage() throws Exception {
         release(reviveAnOpenNumber().send(sale(topic, false, 0)));
 

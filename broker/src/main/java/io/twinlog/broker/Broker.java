@@ -256,6 +256,11 @@ public final class Broker implements AutoCloseable {
         return rules.thenApply(known -> known.bans.cover(clientId, login));
     }
 
+    /** For a broker that has no {@link Connection}s, and must find the banned devices itself. A restore brings another object. */
+    public CompletableFuture<Bans> bans() {
+        return rules.thenApply(known -> known.bans);
+    }
+
     public String tableOfPolicies() {
         return policies.table();
     }
@@ -592,6 +597,16 @@ public final class Broker implements AutoCloseable {
                 LOG.warn(warning);
             }
         };
+    }
+
+    /**
+     * Call it before a planned stop, once no connection accepts or releases messages of QoS 2 any more. No connection
+     * inherits receipts after it.
+     *
+     * @return completes once the devices' {@link Receipts} are on disk for their next brokers, however long that takes
+     */
+    public CompletableFuture<?> leaveReceipts() {
+        return handovers.endAll();
     }
 
     /** Frees its client IDs at once. */

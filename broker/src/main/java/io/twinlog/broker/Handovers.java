@@ -6,6 +6,8 @@ import io.twinlog.broker.Questions.Answer;
 import io.twinlog.client.Lease;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
 import io.twinlog.registry.Standing;
@@ -16,12 +18,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a device's {@link Receipts} from each of its connections to the next.
  *
- * <p>A connection that closes leaves them in its row of {@link Sessions}. The next one may come before that, so it {@linkplain
+ * <p>They have one owner at a time. A connection that closes leaves them in its row of {@link Sessions}. The next one may come before that, so it {@linkplain
  * Questions asks} the brokers where the device has just been. It then takes them out of the row, since it may die after the device has
  * released them. That write also keeps out whatever an earlier connection leaves later. See journal/one-live-session.md.
  */
@@ -43,6 +47,8 @@ final class Handovers {
         /** The write that takes them out of the row. */
         private volatile CompletableFuture<?> taken = NO;
 
+        private @Nullable CompletableFuture<?> firstTry;
+
         private Turn(Standing standing, Receipts receipts) {
             this.clientId = standing.clientId();
             this.admittedAt = standing.admittedAt();
@@ -50,7 +56,8 @@ final class Handovers {
         }
 
         /**
-         * Fills the receipts, once the device's earlier connections have left theirs or a lease's time has passed.
+         * Fills the receipts, once the device's earlier connections have left theirs or their brokers have lost their leases. It fails
+         * if a live one has not done so in time, since the device might then have a message published twice.
          *
          * @param admitted the row's text of them, as the admission read it
          * @param writesBefore the {@link #writes} when the admission was sent
@@ -60,32 +67,47 @@ final class Handovers {
         CompletableFuture<Boolean> inherit(
                 Lease lease, String admitted, long writesBefore, Collection<String> elsewhere) {
             Twinlog db = broker.db();
-            CompletableFuture<Boolean> isLate = isLate(db, earlierThan(clientId, admittedAt));
+            CompletableFuture<Boolean> hasLapsed = wasLapse(broker.name(), askOwn(db, clientId, admittedAt));
             for (String other : elsewhere) {
-                isLate = isLate.thenCombine(
-                        broker.questions().askForReceipts(lease, other, clientId, admittedAt),
-                        (before, answer) -> before || answer == Answer.LATE);
+                hasLapsed = hasLapsed.thenCombine(
+                        wasLapse(other, broker.questions().askForReceipts(lease, other, clientId, admittedAt)),
+                        Boolean::logicalOr);
             }
-            inherited = isLate.thenCompose(late -> (late || !elsewhere.isEmpty() || writes() != writesBefore
+            inherited = hasLapsed.thenCompose(lapsed -> (!elsewhere.isEmpty() || writes() != writesBefore
                             ? db.reads()
                                     .getAsync(Sessions.tableOf(tables), with("client", clientId))
                                     .thenApply(row -> row.map(found -> receiptsIn(found, db.clusterId()))
                                             .orElse(""))
                             : CompletableFuture.completedFuture(admitted))
                     .thenApply(text -> {
-                        receipts.replaceWith(text);
-                        return late || !text.isEmpty();
+                        receipts.inherit(text);
+                        return lapsed || !text.isEmpty();
                     }));
             return inherited;
         }
 
-        /** Its end waits for this write, which would otherwise erase what it leaves. */
-        void onTaking(CompletableFuture<?> write) {
-            taken = write;
+        /** Sends the write that takes them out of the row. Its end waits for that, which would otherwise erase what it leaves. */
+        synchronized CompletableFuture<?> take(Supplier<CompletableFuture<?>> write) {
+            requireOpen();
+            taken = write.get();
+            return taken;
+        }
+
+        private void requireOpen() {
+            if (isStopping) {
+                throw TwinlogException.of(ErrorCode.UNAVAILABLE, "the broker is stopping");
+            }
         }
 
         /** It never fails. It completes after one try to leave the receipts, when the ID may be freed, and goes on trying. */
-        CompletableFuture<?> end() {
+        synchronized CompletableFuture<?> end() {
+            if (firstTry == null) {
+                firstTry = tryToLeave();
+            }
+            return firstTry;
+        }
+
+        private CompletableFuture<?> tryToLeave() {
             return inherited
                     .handle((mustTake, error) ->
                             error == null && !receipts.text().isEmpty())
@@ -126,6 +148,7 @@ final class Handovers {
     private final String tables;
     private final Map<String, List<Turn>> turns = new ConcurrentHashMap<>();
     private final AtomicLong writes = new AtomicLong();
+    private volatile boolean isStopping;
 
     Handovers(Broker broker, String tables) {
         this.broker = broker;
@@ -197,12 +220,32 @@ final class Handovers {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Waits for up to a lease's time. */
-    private CompletableFuture<Boolean> isLate(Twinlog db, CompletableFuture<?> wait) {
-        CompletableFuture<Boolean> isLate = wait.thenApply(done -> false);
-        if (!isLate.isDone()) {
-            db.threads().after(broker.ttl().toNanos(), () -> isLate.complete(true));
+    /** For a broker that is about to stop. Completes once all its connections have left their receipts. */
+    CompletableFuture<?> endAll() {
+        isStopping = true;
+        return CompletableFuture.allOf(turns.values().stream().flatMap(List::stream).toList().stream()
+                .map(turn -> turn.end().thenCompose(tried -> turn.ended))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Waits for this broker's own earlier connections, for up to a lease's time. */
+    private CompletableFuture<Answer> askOwn(Twinlog db, String clientId, Version admittedAt) {
+        CompletableFuture<Answer> answer = earlierThan(clientId, admittedAt).thenApply(ended -> Answer.DONE);
+        if (!answer.isDone()) {
+            db.threads().after(broker.ttl().toNanos(), () -> answer.complete(Answer.LATE));
         }
-        return isLate;
+        return answer;
+    }
+
+    private static CompletableFuture<Boolean> wasLapse(String asked, CompletableFuture<Answer> answer) {
+        return answer.thenApply(given -> {
+            if (given == Answer.LATE) {
+                throw TwinlogException.of(
+                        ErrorCode.UNAVAILABLE,
+                        "the broker " + asked + " has yet to say which messages of QoS 2 it took from a device's last"
+                                + " connection. It may be waiting for a disk. If it hangs, stop it");
+            }
+            return given == Answer.LAPSED;
+        });
     }
 }

@@ -35,7 +35,9 @@ final class Questions {
         DONE,
         /** The broker is dead, does not know such questions, or cannot answer this one. */
         NONE,
-        /** It was asked, and has not answered in a lease's time. */
+        /** It was asked, and its lease ran out before it answered. It may yet wake up and do its part. */
+        LAPSED,
+        /** It was asked, and may be alive, but has not answered in time. */
         LATE
     }
 
@@ -95,7 +97,7 @@ final class Questions {
     /** A reset or the end of the lease takes its row away too, and neither must pass for an answer. */
     private final class Question {
         private final Twinlog db = broker.db();
-        private final long deadline = db.threads().now() + broker.ttl().toNanos();
+        private final long deadline;
         private final Lease lease;
         private final String other;
         private final boolean awaitsAReturn;
@@ -106,6 +108,9 @@ final class Questions {
             this.lease = lease;
             this.other = other;
             this.awaitsAReturn = awaitsAReturn;
+            // The lease of a broker that has just died must run out within the wait.
+            this.deadline =
+                    db.threads().now() + (awaitsAReturn ? 2 : 1) * broker.ttl().toNanos();
             this.key = keyOf(other, lease.id() + "/" + asked.incrementAndGet());
         }
 
@@ -156,7 +161,8 @@ final class Questions {
                             return awaitAnswer(Math.min(2 * pause, LONGEST_PAUSE_NANOS));
                         }
                         close(db, key, true);
-                        return CompletableFuture.completedFuture(isDeclined ? Answer.NONE : Answer.LATE);
+                        return CompletableFuture.completedFuture(
+                                isDeclined ? Answer.NONE : mayAnswer ? Answer.LATE : Answer.LAPSED);
                     });
         }
     }

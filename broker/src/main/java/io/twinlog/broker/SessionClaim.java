@@ -257,10 +257,9 @@ public final class SessionClaim {
         if (turn != null) {
             requireNotLeft();
         }
-        CompletableFuture<?> written = table.write(owner, next, hasToDoWithSessions);
-        if (turn != null) {
-            turn.onTaking(written);
-        }
+        CompletableFuture<?> written = turn == null
+                ? table.write(owner, next, hasToDoWithSessions)
+                : turn.take(() -> table.write(owner, next, hasToDoWithSessions));
         return mendingTables(CompletableFuture.allOf(enrolled, written));
     }
 

@@ -6,12 +6,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.protocol.Failure;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptsTest {
+    @Test
+    void anInheritedOneServesItsConnectionButEndsWithItIfTheDeviceHasGoneOn() {
+        Receipts receipts = new Receipts();
+        receipts.inherit("1:0000000a,2:0000000b,3:0000000c");
+        receipts.notePacket(Duration.ofSeconds(2), false, 0);
+        assertThat(receipts.text()).isEqualTo("1:0000000a,2:0000000b,3:0000000c");
+        receipts.notePacket(Duration.ofSeconds(3), false, 0);
+        assertThat(receipts.text()).isEmpty();
+
+        receipts.notePacket(Duration.ofSeconds(60), true, 0);
+        assertThat(receipts.isRepeat(1, true, 10)).isTrue();
+        receipts.notePacket(Duration.ofSeconds(70), false, 2);
+        receipts.released(2);
+        assertThat(receipts.text()).as("while it is still repeating").isEqualTo("1:0000000a,3:0000000c");
+        receipts.notePacket(Duration.ofSeconds(73), false, 0);
+        assertThat(receipts.text()).isEqualTo("1:0000000a");
+    }
+
     @Test
     void onlyTheSameMessageWithItsFlagIsARepeat() {
         int digest = Receipts.digest("a/b", ByteBuffer.wrap("on".getBytes(UTF_8)));

@@ -244,15 +244,33 @@ class SessionsTest {
     }
 
     @Test
-    void norOneThatClosesAfterItsSuccessorHasStoppedWaiting() {
+    void norOneThatClosesAfterItsBrokerHasLostItsLease() {
         Connection straggler = new Store("east").connect("ada", false).join();
-        Store west = new Store("west", Duration.ofSeconds(3));
-        assertThat(receiptsOnReturnTo(west)).isEmpty();
+        Store west = new Store("west");
+        CompletableFuture<Connection> moving = west.connect("ada", false);
+        await(() -> questionsTo("east") == 1);
+        // As when its lease has run out.
+        db.delete(tables + "_handovers", with("broker", "east").and("asker", ""));
+        moving.join().release().join();
 
         straggler.receipts().accepted(7, 70);
         straggler.release().join();
 
         assertThat(receiptsOnReturnTo(west)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeviceIsRefusedWhileALiveBrokerHasYetToLeaveThem(boolean moves) {
+        Store east = new Store("east", moves ? AGES : Duration.ofSeconds(3));
+        Store next = moves ? new Store("west", Duration.ofSeconds(3)) : east;
+        Connection straggler = east.connect("ada", false).join();
+
+        assertThatThrownBy(() -> receiptsOnReturnTo(next)).hasMessageContaining("east has yet to say");
+
+        straggler.receipts().accepted(7, 70);
+        straggler.release().join();
+        assertThat(receiptsOnReturnTo(next)).isEqualTo("7:00000046");
     }
 
     @Test
@@ -278,6 +296,7 @@ class SessionsTest {
         Connection paused = east.connect("ada", false).join();
         // As when its lease has run out.
         db.delete(Devices.tableOf(tables), with("id", "pump"));
+        db.delete(tables + "_handovers", with("broker", "east").and("asker", ""));
         twin.visit("ada");
 
         paused.receipts().accepted(7, 70);
@@ -410,14 +429,12 @@ class SessionsTest {
     }
 
     @Test
-    void butNotForABrokerThatIsDeadOrSilent() {
+    void butNotForABrokerThatIsDead() {
         Store dead = new Store("east", Duration.ofSeconds(1));
         dead.connect("ada", false).join();
         dead.broker.abandon();
 
         assertThat(new Store("west").connect("ada", false)).succeedsWithin(PATIENCE);
-        assertThat(new Store("north", Duration.ofSeconds(3)).connect("ada", false))
-                .succeedsWithin(PATIENCE);
     }
 
     @Test

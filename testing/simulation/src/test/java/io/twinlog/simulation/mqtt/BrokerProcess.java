@@ -27,6 +27,9 @@ final class BrokerProcess {
     /** The connection that may use each ID's session. */
     final Map<String, ClientSocket> owners = new HashMap<>();
 
+    /** It then takes no more messages or releases. */
+    boolean isStopping;
+
     private final Fleet fleet;
     private final Site site;
     private final Dice dice;
@@ -57,6 +60,20 @@ final class BrokerProcess {
 
     void execute(Runnable work) {
         task.deliver(work);
+    }
+
+    /** A planned stop, which takes as long as the receipts need. */
+    void stop(Runnable onStopped) {
+        isStopping = true;
+        execute(() -> {
+            var _ = CompletableFuture.allOf(
+                            sockets.stream().map(ClientSocket::stored).toArray(CompletableFuture<?>[]::new))
+                    .thenCompose(_ -> broker.leaveReceipts())
+                    .thenRun(() -> fleet.world.after(1, () -> {
+                        task.kill();
+                        onStopped.run();
+                    }));
+        });
     }
 
     /** False if it is dead. */

@@ -8,10 +8,10 @@ import io.twinlog.broker.Connector;
 import io.twinlog.broker.Denied;
 import io.twinlog.broker.Fate;
 import io.twinlog.broker.Handshake;
-import io.twinlog.broker.Receipts;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.SessionClaim;
 import io.twinlog.simulation.world.Time;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,10 @@ final class ClientSocket implements Connector, ConnectionListener {
     private Connection connection;
     private Handshake handshake;
     private boolean resumes;
+    private boolean isNew;
+
+    /** Its messages that the store has yet to answer for. They are published even if the connection closes meanwhile. */
+    private CompletableFuture<?> storing = DONE;
 
     ClientSocket(Fleet fleet, Device device, Site site, Request request) {
         this.fleet = fleet;
@@ -111,9 +115,11 @@ final class ClientSocket implements Connector, ConnectionListener {
             return DONE;
         } else if (owner != null) {
             owner.onClose(Why.DISPLACED);
+            storing = owner.storing;
         }
         process.owners.put(request.clientId(), this);
-        return handshake.then(process.whenUnreserved(request.clientId()), _ -> obey(own.session()));
+        return handshake.then(
+                CompletableFuture.allOf(storing, process.whenUnreserved(request.clientId())), _ -> obey(own.session()));
     }
 
     private CompletableFuture<?> obey(SessionClaim claim) {
@@ -125,6 +131,7 @@ final class ClientSocket implements Connector, ConnectionListener {
         resumes = stored != null && verdict.fate() == Fate.CURRENT && !request.cleanStart();
         session = resumes ? stored : new StoredSession("", request.user());
         resumes &= session.isPresent();
+        isNew = !session.equals(stored);
         if (verdict.newStamp() != null) {
             session.stamp = verdict.newStamp();
         }
@@ -148,7 +155,7 @@ final class ClientSocket implements Connector, ConnectionListener {
         oracle.onAccepted(this, resumes);
         toDevice(() -> {
             oracle.onConnAck(this);
-            device.onConnAck(this);
+            device.onConnAck(this, isNew);
         });
     }
 
@@ -164,6 +171,7 @@ final class ClientSocket implements Connector, ConnectionListener {
 
     void subscribe(String filter, boolean isWanted) {
         toBroker(() -> {
+            notePacket(false, 0);
             if (isWanted) {
                 session.subscriptions.add(filter);
             } else {
@@ -172,26 +180,49 @@ final class ClientSocket implements Connector, ConnectionListener {
         });
     }
 
+    void ping() {
+        toBroker(() -> {
+            notePacket(false, 0);
+            toDevice(() -> device.onPingResp(this));
+        });
+    }
+
+    private void notePacket(boolean isDuplicate, int released) {
+        connection.receipts().notePacket(Duration.ofNanos(fleet.world.now() - acceptedAt), isDuplicate, released);
+    }
+
     void publish(Message message, boolean isDuplicate) {
         toBroker(() -> {
-            Receipts receipts = connection.session().receipts();
-            if (!receipts.isRepeat(message.number, isDuplicate, message.digest())) {
-                if (session.openNumbers.add(message.number)
-                        || (!isDuplicate && connection.session().isFromBeforeARestore())) {
-                    note("publishes " + message);
-                    oracle.onPublished(this, message);
-                }
-                receipts.accepted(message.number, message.digest());
-            } else {
-                fleet.world.trace().mark(Oracle.Seen.REPEAT_KNOWN_BY_ITS_RECEIPT);
+            if (process.isStopping) {
+                return;
             }
-            toDevice(() -> device.onPubRec(this, message));
+            notePacket(isDuplicate, 0);
+            if (connection.receipts().isRepeat(message.number, isDuplicate, message.digest())) {
+                fleet.world.trace().mark(Oracle.Seen.REPEAT_KNOWN_BY_ITS_RECEIPT);
+                toDevice(() -> device.onPubRec(this, message));
+            } else {
+                storing = site.whenUnstalled(process).thenRun(() -> store(message, isDuplicate));
+            }
         });
+    }
+
+    private void store(Message message, boolean isDuplicate) {
+        if (session.openNumbers.add(message.number)
+                || (!isDuplicate && connection.session().isFromBeforeARestore())) {
+            note("publishes " + message);
+            oracle.onPublished(this, message);
+        }
+        connection.receipts().accepted(message.number, message.digest());
+        toDevice(() -> device.onPubRec(this, message));
     }
 
     void release(int number) {
         toBroker(() -> {
+            if (process.isStopping) {
+                return;
+            }
             note("releases " + number);
+            notePacket(false, number);
             connection.session().receipts().released(number);
             session.openNumbers.remove(number);
             toDevice(device::onPubComp);
@@ -214,9 +245,11 @@ final class ClientSocket implements Connector, ConnectionListener {
 
     private void close() {
         hangUp();
-        process.detach(this);
         handshake.abandon();
-        var _ = connection.release();
+        var _ = storing.thenRun(() -> {
+            process.detach(this);
+            var _ = connection.release();
+        });
     }
 
     /** All that the death of its broker does. */
@@ -224,6 +257,10 @@ final class ClientSocket implements Connector, ConnectionListener {
         isClosed = true;
         oracle.onClosed(this);
         toDevice(() -> device.onClosed(this));
+    }
+
+    CompletableFuture<?> stored() {
+        return storing;
     }
 
     boolean isLive() {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An MQTT client with one connection at a time, and at most one message of QoS 2 on its way. */
 final class Device {
+    private static final long GOES_ON_AFTER = 3500 * MILLISECOND;
+
     final String clientId;
     final String user;
 
@@ -26,6 +28,17 @@ final class Device {
     /** The number whose PUBCOMP has yet to come, or zero. */
     private int unreleased;
 
+    /** The message of that number, if it was acknowledged. */
+    private @Nullable Message acknowledged;
+
+    /** One whose exchange it gave up when it was told of a new session. */
+    private @Nullable Message forgotten;
+
+    private long connectedAt;
+
+    /** Whether it has had an answer on its connection, long after it would have repeated any message. */
+    private boolean hasGoneOn;
+
     Device(Fleet fleet, Dice dice, String clientId, String user) {
         this.fleet = fleet;
         this.dice = dice;
@@ -38,6 +51,8 @@ final class Device {
             connect(lastSite != null && dice.chance(0.4) ? lastSite : dice.pick(fleet.sites), dice.chance(0.15));
         } else if (!isConnected) {
             return;
+        } else if (forgotten != null) {
+            sendTheForgottenAnew(socket, forgotten);
         } else if (dice.chance(0.3)) {
             leave();
         } else if (dice.chance(0.4)) {
@@ -47,6 +62,21 @@ final class Device {
             socket.publish(unacknowledged, false);
             mayLeaveNow();
         }
+    }
+
+    /** An equal message with the same number, whose first try is lost with the link. */
+    private void sendTheForgottenAnew(ClientSocket own, Message earlier) {
+        if (hasGoneOn) {
+            fleet.world.trace().mark(Oracle.Seen.FORGOTTEN_MESSAGE_SENT_ANEW);
+            unacknowledged = new Message(earlier.number, earlier.payload);
+            leave();
+        } else {
+            own.ping();
+        }
+    }
+
+    void onPingResp(ClientSocket own) {
+        hasGoneOn = isOn(own) && fleet.world.now() - connectedAt > GOES_ON_AFTER;
     }
 
     ClientSocket connect(Site site, boolean isClean) {
@@ -94,10 +124,17 @@ final class Device {
         return asked.equals(socket);
     }
 
-    void onConnAck(ClientSocket own) {
+    /** @param isNew whether the broker has nothing of its session */
+    void onConnAck(ClientSocket own, boolean isNew) {
         isConnected = true;
+        connectedAt = fleet.world.now();
+        hasGoneOn = false;
+        if (isNew && acknowledged != null && !own.request.cleanStart() && dice.chance(0.5)) {
+            forgotten = acknowledged;
+            onPubComp();
+        }
         if (own.request.cleanStart()) {
-            unreleased = 0;
+            onPubComp();
         } else if (unacknowledged != null) {
             own.publish(unacknowledged, true);
         } else if (unreleased != 0) {
@@ -109,6 +146,7 @@ final class Device {
         fleet.oracle.onAcknowledged(message);
         unacknowledged = null;
         unreleased = message.number;
+        acknowledged = message;
         mayLeaveNow();
         if (isOn(own)) {
             own.release(unreleased);
@@ -116,6 +154,7 @@ final class Device {
     }
 
     void onPubComp() {
+        acknowledged = null;
         unreleased = 0;
     }
 
@@ -123,8 +162,9 @@ final class Device {
         if (isOn(own)) {
             if (isConnected && !own.request.keepsSession()) {
                 unacknowledged = null;
-                unreleased = 0;
+                onPubComp();
             }
+            forgotten = null;
             socket = null;
             isConnected = false;
         }

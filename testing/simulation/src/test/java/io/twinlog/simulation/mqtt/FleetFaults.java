@@ -16,6 +16,8 @@ final class FleetFaults {
         BROKER_PAUSE,
         BROKER_CUT_OFF,
         BROKER_RESTART,
+        BROKER_STOP,
+        STORE_STALL,
         FAILOVER,
         RESET,
         RESTORE
@@ -38,7 +40,7 @@ final class FleetFaults {
         this.world = fleet.world;
         this.dice = dice;
         this.operator = operator;
-        this.kinds = dice.some(List.of(Kind.values()), dice.pick(1, 1, 2, 3, 6));
+        this.kinds = dice.some(List.of(Kind.values()), dice.pick(1, 1, 2, 3, Kind.values().length));
     }
 
     void strikeFor(long duration) {
@@ -47,24 +49,29 @@ final class FleetFaults {
             Kind kind = dice.pick(kinds);
             world.trace().mark(kind);
             switch (kind) {
-                case BROKER_PAUSE, BROKER_CUT_OFF, BROKER_RESTART -> strikeABroker(kind);
+                case BROKER_PAUSE, BROKER_CUT_OFF, BROKER_RESTART, BROKER_STOP, STORE_STALL -> strikeABroker(kind);
                 case FAILOVER -> restart(List.of(cluster.awaitLeader()));
                 case RESET -> restart(cluster.nodes());
                 case RESTORE -> restore();
             }
         }
         cluster.runFor(Math.max(0, brokersAreBackAt - world.now()) + dice.between(SECOND, 3 * SECOND));
+        cluster.await(
+                "the stopped brokers are back",
+                () -> fleet.sites.stream().noneMatch(site -> site.process().isStopping));
     }
 
     private void strikeABroker(Kind kind) {
         Site site = dice.pick(fleet.sites);
         Task task = site.process().task;
-        if (!task.alive() || task.paused()) {
+        if (!task.alive() || task.paused() || site.process().isStopping) {
             return;
         }
         long duration = dice.spread(100 * MILLISECOND, 3 * Fleet.TTL.toNanos());
         world.trace().note("* {} of {} for {} ms", kind, site, duration / MILLISECOND);
-        if (kind != Kind.BROKER_PAUSE || duration > Fleet.TTL.toNanos() / 3) {
+        if (kind == Kind.BROKER_CUT_OFF
+                || kind == Kind.BROKER_RESTART
+                || (kind == Kind.BROKER_PAUSE && duration > Fleet.TTL.toNanos() / 3)) {
             fleet.oracle.doubtLeasesUntil(world.now() + duration + RECOVERY);
         }
         brokersAreBackAt = Math.max(brokersAreBackAt, world.now() + duration);
@@ -78,15 +85,23 @@ final class FleetFaults {
                     cluster.heal();
                 }
             });
+        } else if (kind == Kind.STORE_STALL) {
+            site.stall(duration);
+        } else if (kind == Kind.BROKER_STOP) {
+            site.process().stop(() -> startAfter(duration, site));
         } else {
             task.kill();
-            world.after(duration, () -> {
-                site.start();
-                if (operator.isRestoring()) {
-                    cutOff(site.process().task);
-                }
-            });
+            startAfter(duration, site);
         }
+    }
+
+    private void startAfter(long pause, Site site) {
+        world.after(pause, () -> {
+            site.start();
+            if (operator.isRestoring()) {
+                cutOff(site.process().task);
+            }
+        });
     }
 
     private void cutOff(Task broker) {

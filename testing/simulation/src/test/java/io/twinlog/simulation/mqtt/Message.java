@@ -4,7 +4,7 @@ import io.twinlog.broker.Receipts;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A message of QoS 2, with a payload that no other has. */
+/** A message of QoS 2. Only one that its device has forgotten can have the same payload. */
 final class Message {
     final int number;
     final int payload;

@@ -24,6 +24,8 @@ final class Oracle {
         SESSION_FROM_BEFORE_TWINLOG_RESUMED,
         STRANGER_REFUSED,
         REPEAT_KNOWN_BY_ITS_RECEIPT,
+        REFUSED_FOR_RECEIPTS,
+        FORGOTTEN_MESSAGE_SENT_ANEW,
         RESUMED_AFTER_A_RESTORE
     }
 
@@ -172,6 +174,8 @@ final class Oracle {
     void onRefused(ClientSocket socket, Throwable cause) {
         if (cause instanceof Denied denied && denied.reason() == Denied.Reason.ID_IN_USE) {
             world.trace().mark(Seen.STRANGER_REFUSED);
+        } else if (String.valueOf(cause.getMessage()).contains("QoS 2")) {
+            world.trace().mark(Seen.REFUSED_FOR_RECEIPTS);
         }
     }
 

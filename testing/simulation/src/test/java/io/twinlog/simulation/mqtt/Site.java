@@ -15,6 +15,7 @@ final class Site {
     private final Fleet fleet;
     private final Dice dice;
     private BrokerProcess process;
+    private long stalledUntil;
 
     Site(Fleet fleet, Dice dice, String name) {
         this.fleet = fleet;
@@ -35,6 +36,21 @@ final class Site {
         CompletableFuture<Boolean> flushed = new CompletableFuture<>();
         fleet.world.after(dice.spread(1, 20 * MILLISECOND), () -> writer.execute(() -> flushed.complete(true)));
         return flushed;
+    }
+
+    /** Its store takes no message meanwhile, though its broker runs and keeps its lease. */
+    void stall(long duration) {
+        stalledUntil = Math.max(stalledUntil, fleet.world.now() + duration);
+    }
+
+    CompletableFuture<?> whenUnstalled(BrokerProcess writer) {
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        if (stalledUntil <= fleet.world.now()) {
+            ready.complete(true);
+        } else {
+            fleet.world.after(stalledUntil - fleet.world.now(), () -> writer.execute(() -> ready.complete(true)));
+        }
+        return ready;
     }
 
     @Override
