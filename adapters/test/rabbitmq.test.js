@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { writeFileSync } from "node:fs";
+import { createServer as createHttpServer, request } from "node:http";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import amqp from "amqplib";
@@ -8,7 +11,7 @@ import { freePort, Site, until } from "./harness.js";
 /** Debian's /usr/sbin/rabbitmq-server would change to the system's user and folders. */
 const server = process.env.RABBITMQ_SERVER ?? "/usr/lib/rabbitmq/bin/rabbitmq-server";
 
-describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => {
+describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => {
   const site = new Site();
   let port = 0;
   let amqpPort = 0;
@@ -17,8 +20,8 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
   /** @type {import("./harness.js").Program} */
   let agent;
 
-  async function startAgent() {
-    const addresses = ["--http", `127.0.0.1:${agentPort}`, "--management", `127.0.0.1:${managementPort}`];
+  async function startAgent(management = managementPort) {
+    const addresses = ["--http", `127.0.0.1:${agentPort}`, "--management", `127.0.0.1:${management}`];
     agent = await site.startAgent("rabbit", ...addresses);
     await until(() => fetch(`http://127.0.0.1:${agentPort}/`).catch(() => false));
   }
@@ -30,6 +33,7 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
       "management.tcp.ip = 127.0.0.1",
       `management.tcp.port = ${managementPort}`,
       "mqtt.allow_anonymous = false",
+      "handshake_timeout = 120000",
       "auth_backends.1 = http",
       "auth_http.http_method = post",
       ...["user", "vhost", "resource", "topic"].map(
@@ -99,6 +103,17 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.equal(await lastRefusal(), "banned");
     await site.twinlog("devices unban barred");
     await until(() => site.connect(port, "barred").catch(() => null));
+  });
+
+  test("a ban closes its device, new or old, and no other of its user", async () => {
+    await site.twinlog("users add fleet", "key");
+    const join = (/** @type {string} */ id) => site.connect(port, id, { username: "fleet" });
+    const [old, bystander] = [await join("old~one"), await join("spared")];
+    await until(async () => /old~one.*spared|spared.*old~one/.test(await (await manage("GET", "connections")).text()));
+    const young = await join("young");
+    await Promise.all(["young", "old~one"].map((id) => site.twinlog(`devices ban ${id}`)));
+    await until(() => !old.connected && !young.connected);
+    await bystander.publishAsync("alive", "", { qos: 1 });
   });
 
   test("a device has its own topics, and no others", async () => {
@@ -355,6 +370,57 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     assert.ok(bystander.connected);
   });
 
+  test("a login that is still opening ends with its password", async (t) => {
+    await site.twinlog("users add slow", "key");
+    const witness = await site.connect(port, "slow", { username: "slow" });
+    const TUNE = Buffer.from([0, 10, 0, 30]);
+    /** @type {(() => void) | undefined} */
+    let goOn;
+    const link = createServer((near) => {
+      const far = connect(amqpPort, "127.0.0.1");
+      near.on("error", () => {}).pipe(far);
+      far.on("error", () => {}).on("close", () => near.end());
+      far.on("data", (bytes) => (bytes.indexOf(TUNE) === 7 ? (goOn = () => near.write(bytes)) : near.write(bytes)));
+    }).listen(0, "127.0.0.1");
+    t.after(() => link.close());
+    await once(link, "listening");
+    const address = { hostname: "127.0.0.1", port: /** @type {any} */ (link.address()).port };
+    const opening = amqp.connect({ ...address, username: "slow", password: "key" });
+    await until(() => goOn);
+    await site.twinlog("users password slow", "another");
+    await until(() => !witness.connected);
+    await site.connect(port, "slow", { username: "slow", password: "another" });
+    goOn?.();
+    await assert.rejects(opening.then((connection) => connection.close()));
+    await (await amqp.connect({ ...address, port: amqpPort, username: "slow", password: "another" })).close();
+  });
+
+  test("a loss closes the connections that RabbitMQ has yet to list, as from its release 4.3", async (t) => {
+    let isBehind = true;
+    const relay = createHttpServer((asked, answer) => {
+      if (isBehind && asked.url?.startsWith("/api/connections?")) return void answer.end("[]");
+      const { url: path, method, headers } = asked;
+      const passed = request({ host: "127.0.0.1", port: managementPort, path, method, headers }, (given) =>
+        given.pipe(answer.writeHead(Number(given.statusCode))),
+      );
+      asked.pipe(passed.on("error", () => answer.destroy()));
+    }).listen(0, "127.0.0.1");
+    t.after(async () => {
+      await agent.stop();
+      relay.close().closeAllConnections();
+      await startAgent();
+    });
+    const beforeTheStart = await connectNewUser("unlisted-early");
+    await agent.stop();
+    await site.twinlog("users disable unlisted-early");
+    await startAgent(/** @type {any} */ (relay.address()).port);
+    const device = await connectNewUser("unlisted");
+    await site.twinlog("users disable unlisted");
+    await until(() => !device.connected);
+    isBehind = false;
+    await until(() => !beforeTheStart.connected);
+  });
+
   /**
    * Resumes a session, and gives what it has got by the time that a last message comes.
    * @type {(username: string, topics: string[]) => Promise<string[]>}
@@ -377,11 +443,25 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     return device;
   }
 
+  /** Waits until a stored session no longer has a binding. @type {(id: string, key: string) => Promise<void>} */
+  const unbound = (id, key) =>
+    until(async () => {
+      const answer = await manage("GET", `bindings/%2F/e/amq.topic/q/mqtt-subscription-${id}qos1`);
+      return !(await answer.text()).includes(`"${key}"`);
+    });
+
   test("a stored session loses the subscriptions that its user has lost, and keeps the rest", async () => {
     await (await subscribeNewUser("stored", ["pay/#", "news/#"])).endAsync();
     await site.twinlog("put mqtt_policies subject=user:stored subscribe=last,news/#");
     await agent.printed(`The subscription of "stored" to "pay.#" has ended`);
     assert.deepEqual(await receivedBy("stored", ["pay/x", "news/x"]), ["news/x 7", "last 7"]);
+  });
+
+  test("so does one whose topics RabbitMQ takes for no key", async () => {
+    await (await subscribeNewUser("unset", ["null", "undefined", "news/#"])).endAsync();
+    await site.twinlog("put mqtt_policies subject=user:unset subscribe=last,news/#");
+    for (const key of ["null", "undefined"]) await unbound("unset", key);
+    assert.deepEqual(await receivedBy("unset", ["null", "undefined", "news/x"]), ["news/x 7", "last 7"]);
   });
 
   test("so does one whose user is disabled", async () => {
@@ -391,6 +471,53 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     for (const key of [".", "..", "pay.#"]) await agent.printed(`The subscription of "resting" to "${key}" has ended`);
     await site.twinlog("users enable resting");
     assert.deepEqual(await receivedBy("resting", ["/", "//", "pay/x", "news/x"]), ["news/x 7", "last 7"]);
+  });
+
+  /** Leaves a session with a binding like that of MQTT 5, which RabbitMQ then cannot list. @param {string} username */
+  async function leaveUnlistableSession(username) {
+    await (await subscribeNewUser(username, ["door/#"])).endAsync();
+    const connection = await amqp.connect({ hostname: "127.0.0.1", port: amqpPort, username: "ada", password: "key" });
+    const channel = await connection.createChannel();
+    await channel.bindQueue(`mqtt-subscription-${username}qos1`, "amq.topic", "door.a~b", { option: 1 });
+    await connection.close();
+  }
+
+  test("a binding that RabbitMQ cannot list locks nobody out, and saves no other", async () => {
+    await (await subscribeNewUser("neighbour", ["pay/#"])).endAsync();
+    await leaveUnlistableSession("til~de");
+    assert.equal((await manage("GET", "exchanges/%2F/amq.topic/bindings/source")).status, 500);
+    await site.twinlog("put mqtt_policies subject=user:neighbour subscribe=last");
+    await unbound("neighbour", "pay.#");
+    assert.deepEqual(await receivedBy("til~de", ["door/a~b"]), ["door/a~b 7", "last 7"]);
+
+    await site.twinlog("put mqtt_policies subject=user:til~de subscribe=last");
+    await assert.rejects(site.connect(port, "til~de", { username: "til~de", clean: false }), { code: 4 });
+    await manage("DELETE", "queues/%2F/mqtt-subscription-til~deqos1");
+    await site.connect(port, "til~de", { username: "til~de", clean: false });
+  });
+
+  test("nor does its own session lock its device out after a loss", { todo: "a known bug" }, async (t) => {
+    await leaveUnlistableSession("stuck");
+    t.after(() => manage("DELETE", "queues/%2F/mqtt-subscription-stuckqos1"));
+    await site.twinlog("put mqtt_policies subject=user:stuck subscribe=last");
+    assert.deepEqual(await receivedBy("stuck", ["door/a~b"]), ["last 7"]);
+  });
+
+  test("a clean session is not judged by the user that has its ID on another RabbitMQ", async () => {
+    await site.twinlog("users import - --format artemis", "here=key\nthere=key\n");
+    await site.twinlog("put mqtt_policies subject=user:there subscribe=alarms/#");
+    const device = await site.connect(port, "monitor", { username: "here" });
+    await device.subscribeAsync("alarms/#", { qos: 1 });
+    await site.twinlog("update mqtt_last_users client=monitor vhost=/ user=there");
+    await site.twinlog("put mqtt_policies subject=user:there subscribe=last");
+    // Each of these needs a sweep, and the second begins after the first has ended.
+    for (const username of ["swept-1", "swept-2"]) {
+      await (await subscribeNewUser(username, ["pay/#"])).endAsync();
+      await site.twinlog(`put mqtt_policies subject=user:${username} subscribe=last`);
+      await unbound(username, "pay.#");
+    }
+    assert.match(await (await manage("GET", "queues/%2F/mqtt-subscription-monitorqos1/bindings")).text(), /alarms/);
+    assert.ok(device.connected);
   });
 
   test("a session's new user gets only the subscriptions that it may have", async () => {
@@ -623,6 +750,24 @@ describe("RabbitMQ with the agent as its back end", { timeout: 600_000 }, () => 
     await until(() => !device.connected && !clean.connected);
     assert.deepEqual([device.received, clean.received, await receivedBy("early", [])], [[], [], ["last 7"]]);
   });
+
+  for (const moment of ["up", "down"]) {
+    test(`nor by a wildcard that it binds again, if the permission came while the agent was ${moment}`, async () => {
+      const [username, filter] = [`renews-${moment}`, `+/${moment}`];
+      await site.twinlog(`users add ${username}`, "key");
+      await site.twinlog(`put mqtt_policies subject=user:${username} subscribe=${filter}`);
+      await site.twinlog("put mqtt_policies subject=user:ops publish=none");
+      await until(async () => (await askToBind(username, `*.${moment}`)) === "allow");
+      await awaitAnotherClosing(`before-renewal-${moment}`);
+      const device = await site.connect(port, username, { username });
+      await device.subscribeAsync(filter, { qos: 1 });
+      await device.unsubscribeAsync(filter);
+      if (moment === "down") await agent.stop();
+      await site.twinlog(`put mqtt_policies subject=user:ops publish=$renewed/${moment}`);
+      if (moment === "down") await startAgent();
+      await until(() => !device.connected);
+    });
+  }
 
   test("the records of client IDs outlast the last step of an upgrade", async () => {
     await leaveSession("kept");

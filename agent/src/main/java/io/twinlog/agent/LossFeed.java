@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -32,6 +33,8 @@ final class LossFeed {
         final Map<String, Version> through = new HashMap<>();
         boolean hasEnded;
     }
+
+    final RabbitMqLogins logins = new RabbitMqLogins(this::gathering);
 
     private final Broker broker;
     private final Checkpoint checkpoint;
@@ -65,6 +68,16 @@ final class LossFeed {
         gathering.noteNarrowed(subject);
     }
 
+    /** For permissions that another copy of the policies has shown. Completes once they are enforced. */
+    synchronized CompletableFuture<?> noteDollarRules(Set<String> rules) {
+        gathering.noteDollarRules(rules);
+        return gathering.enforced;
+    }
+
+    private synchronized Losses gathering() {
+        return gathering;
+    }
+
     /** Gives the same ones until they are {@link Losses#enforced}. */
     Losses take() {
         follow();
@@ -73,6 +86,7 @@ final class LossFeed {
             ofASwitch.accept(gathering);
             undone.onProgress(through());
             if (taken.enforced.isDone()) {
+                logins.close(gathering);
                 taken = gathering;
                 gathering = new Losses();
                 // The checkpoint must not pass a switch that has yet to be judged.

@@ -7,6 +7,7 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Row;
 import io.twinlog.client.WatchEvent;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,9 @@ final class Losses {
     /** Completes once those connections are closed. */
     final CompletableFuture<Boolean> enforced = new CompletableFuture<>();
 
-    private final Set<String> users = new HashSet<>();
+    /** Any thread may ask about these, and about {@link #isUnknown}. */
+    private final Set<String> users = ConcurrentHashMap.newKeySet();
+
     /** What those whose roles or tenant have changed had before. A new role can have a denial, or confine its users. */
     private final Map<String, Membership> regrouped = new HashMap<>();
 
@@ -33,8 +37,11 @@ final class Losses {
     /** Whether a first wildcard may now bind {@code $} topics that no permission names. */
     private boolean exposesDollarTopics;
 
+    /** New permissions for {@code $} topics. A first wildcard that would match one is no longer allowed to others. */
+    private final Set<String> dollarRules = new HashSet<>();
+
     private boolean concernsAGroup;
-    private boolean isUnknown;
+    private volatile boolean isUnknown;
 
     void noteUser(WatchEvent.Change change) {
         UserLoss.in(change).ifPresent(loss -> users.add(loss.user()));
@@ -54,6 +61,15 @@ final class Losses {
         concernsAGroup |= subject.asUser().isEmpty();
     }
 
+    void noteDollarRules(Collection<String> rules) {
+        dollarRules.addAll(rules);
+    }
+
+    /** Whether they take a first wildcard from a user that may subscribe to these. */
+    boolean endAWildcardOf(Rights.Topics allowed) {
+        return !dollarRules.isEmpty() && RoutingKeys.mayReachBeyond(allowed, dollarRules);
+    }
+
     Optional<Membership> formerMembershipOf(String user) {
         return Optional.ofNullable(regrouped.get(user));
     }
@@ -67,6 +83,9 @@ final class Losses {
                     .findAny()
                     .isPresent()) {
                 noteNarrowed(subject);
+            }
+            if (list.allows()) {
+                onlyIn(after, before).filter(rule -> rule.startsWith("$")).forEach(dollarRules::add);
             }
             exposesDollarTopics |= list.allows() && onlyIn(before, after).anyMatch(rule -> rule.startsWith("$"));
             exposesDollarTopics |=
@@ -88,6 +107,7 @@ final class Losses {
                 && regrouped.isEmpty()
                 && narrowed.isEmpty()
                 && confined.isEmpty()
+                && dollarRules.isEmpty()
                 && !exposesDollarTopics
                 && !isUnknown;
     }
@@ -101,6 +121,7 @@ final class Losses {
     boolean mayConcern(String user) {
         return end(user)
                 || exposesDollarTopics
+                || !dollarRules.isEmpty()
                 || concernsAGroup
                 || regrouped.containsKey(user)
                 || narrowed.contains(Subject.user(user))

@@ -9,10 +9,15 @@ import io.twinlog.broker.Membership;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the connections of each user that loses a right. RabbitMQ keeps the answers that a connection has had, so nothing less
@@ -30,6 +35,7 @@ final class RabbitMqConnections implements AutoCloseable {
     private final Broker broker;
     private final RabbitMqManagement management;
     private final RabbitMqTopics topics;
+    private final RabbitMqVisitors visitors;
     private final LossFeed feed;
     private final Runnable onLosses;
     private final Rounds rounds = new Rounds("close RabbitMQ's connections whose rights have ended", this::enforce);
@@ -38,6 +44,15 @@ final class RabbitMqConnections implements AutoCloseable {
     /** Those that may have been allowed a {@code $} topic while they were not confined. */
     private final Set<String> dollarUsers = ConcurrentHashMap.newKeySet();
 
+    /** Those that may have been allowed a subscription that begins with a wildcard. */
+    private final Set<String> wildcardUsers = ConcurrentHashMap.newKeySet();
+
+    private final Set<Connected> listedAtTheStart = new HashSet<>();
+    private long startedAtNanos;
+
+    /** The losses since the start, until RabbitMQ lists every connection from before it. */
+    private @Nullable List<Losses> early = new ArrayList<>();
+
     /** Those from before this agent started, until it has looked at their names. */
     private final Set<Connected> inherited = ConcurrentHashMap.newKeySet();
 
@@ -45,11 +60,13 @@ final class RabbitMqConnections implements AutoCloseable {
             Broker broker,
             RabbitMqManagement management,
             RabbitMqTopics topics,
+            RabbitMqVisitors visitors,
             UndoneRights undone,
             Runnable onLosses) {
         this.broker = broker;
         this.management = management;
         this.topics = topics;
+        this.visitors = visitors;
         this.feed = new LossFeed(broker, undone);
         this.onLosses = onLosses;
     }
@@ -67,34 +84,84 @@ final class RabbitMqConnections implements AutoCloseable {
         dollarUsers.add(user);
     }
 
+    /** Call it before a first wildcard is judged. RabbitMQ keeps the answer, whatever becomes of the subscription. */
+    void noteWildcard(String user) {
+        wildcardUsers.add(user);
+    }
+
+    /** Completes once no connection has been allowed a first wildcard that these new permissions forbid. */
+    CompletableFuture<?> enforceDollarRules(Set<String> rules) {
+        return rounds.await(feed.noteDollarRules(rules));
+    }
+
+    RabbitMqLogins logins() {
+        return feed.logins;
+    }
+
     private void enforce() throws InterruptedException {
         topics.takeOverlapped().forEach(feed::noteNarrowed);
         Losses losses = feed.take();
         if (!started.isDone()) {
-            inherited.addAll(management.connected());
-            inherited.forEach(connected -> dollarUsers.add(connected.user()));
+            management.connected().forEach(this::inherit);
+            startedAtNanos = System.nanoTime();
         }
         if (!losses.isEmpty()) {
             Thread.sleep(SETTLING);
-            Set<String> closed = ConcurrentHashMap.newKeySet();
-            Rounds.forEach(
-                    management.connectedUsers().stream()
-                            .filter(user -> losses.mayConcern(user) && RabbitMqManagement.canName(user))
-                            .toList(),
-                    user -> {
-                        if (losses.end(user) || endsItsTopics(user, losses)) {
-                            management.closeConnectionsOf(user);
-                            dollarUsers.remove(user);
-                            closed.add(user);
-                        }
-                    });
-            awaitLeaving(closed);
-            onLosses.run();
+            close(visitors.all(), losses);
+            Optional.ofNullable(early).ifPresent(all -> all.add(losses));
         }
         losses.enforced.complete(true);
         started.complete(true);
         feed.noteEnforced();
+        inheritTheUnlisted();
         inheritSome();
+    }
+
+    private void close(Set<Connected> among, Losses losses) throws InterruptedException {
+        Set<String> closed = ConcurrentHashMap.newKeySet();
+        Rounds.forEach(
+                among.stream()
+                        .map(Connected::user)
+                        .distinct()
+                        .filter(user -> losses.mayConcern(user) && RabbitMqManagement.canName(user))
+                        .toList(),
+                user -> {
+                    if (losses.end(user) || endsItsTopics(user, losses)) {
+                        management.closeConnectionsOf(user);
+                        dollarUsers.remove(user);
+                        wildcardUsers.remove(user);
+                        closed.add(user);
+                    }
+                });
+        awaitLeaving(closed);
+        onLosses.run();
+    }
+
+    private void inherit(Connected connected) {
+        inherited.add(connected);
+        dollarUsers.add(connected.user());
+        wildcardUsers.add(connected.user());
+        listedAtTheStart.add(connected);
+    }
+
+    /** The first list may have lacked the last connections that the earlier agent allowed. */
+    private void inheritTheUnlisted() throws InterruptedException {
+        List<Losses> missed = early;
+        if (missed == null || System.nanoTime() - startedAtNanos < RabbitMqVisitors.USUAL_LAG.toNanos()) {
+            return;
+        }
+        Set<Connected> unlisted = management.connected().stream()
+                .filter(connected -> !listedAtTheStart.contains(connected) && !visitors.isRecent(connected))
+                .collect(Collectors.toSet());
+        if (!unlisted.isEmpty()) {
+            unlisted.forEach(this::inherit);
+            listedAtTheStart.removeAll(unlisted);
+            for (Losses losses : missed) {
+                close(unlisted, losses);
+            }
+        }
+        early = null;
+        listedAtTheStart.clear();
     }
 
     private void inheritSome() {
@@ -111,10 +178,13 @@ final class RabbitMqConnections implements AutoCloseable {
      * RabbitMQ may have admitted the user anew.
      */
     private void awaitLeaving(Set<String> users) throws InterruptedException {
-        for (int looks = 0;
-                looks < MOST_LOOKS && !users.isEmpty() && !Collections.disjoint(users, management.connectedUsers());
-                looks++) {
-            Thread.sleep(SETTLING);
+        for (int looks = 0; looks < MOST_LOOKS && !users.isEmpty(); looks++) {
+            Thread.sleep(looks == 0 ? Duration.ZERO : SETTLING);
+            Rounds.forEach(List.copyOf(users), user -> {
+                if (management.connectionsOf(user).isEmpty()) {
+                    users.remove(user);
+                }
+            });
         }
     }
 
@@ -123,6 +193,9 @@ final class RabbitMqConnections implements AutoCloseable {
         Login now = topics.readAfresh(user).join().login();
         return now.roles().isPresent()
                 && (losses.end(user, now.rightsAs(null), dollarUsers.contains(user))
+                        || (wildcardUsers.contains(user)
+                                && losses.endAWildcardOf(
+                                        now.rightsAs(ANY_CLIENT).subscribe()))
                         || losses.formerMembershipOf(user)
                                 .filter(former -> gaveMore(former, now.rightsAs(ANY_CLIENT)))
                                 .isPresent());

@@ -16,18 +16,35 @@ record RabbitMqIds(
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
     private static final String IS_ANOTHERS =
             "has another user's session, or has been used with other topics. Give its new user a pattern for it";
+    private static final String IS_STUCK =
+            "has a session that may have a forbidden subscription, which RabbitMQ cannot remove. Delete its queues";
 
     /** Once it is true, the session has nothing that the user may not subscribe to. */
     CompletableFuture<Boolean> claim(LastUsers.Use use, Login login) {
         return Rounds.supply(() -> {
             RabbitMqSession session = sessions.find(use.vhost(), use.client());
             Rights rights = RabbitMqTopics.rightsOf(login, use.client());
-            if (login.roles().isEmpty() || !record(use, login, session).join()) {
+            if (login.roles().isEmpty()) {
                 return false;
             }
-            sessions.handOver(session, topics.user(use.user()).join(), rights);
+            Rights.Topics allowed =
+                    sessions.allowedIn(session, topics.user(use.user()).join(), rights);
+            if (!session.unlistable().isEmpty() && !hasAllItMayHave(use, allowed)) {
+                return explained(NO, use, IS_STUCK).join();
+            } else if (!record(use, login, session).join()) {
+                return false;
+            } else if (!sessions.removeForbidden(session, allowed)) {
+                return explained(NO, use, IS_STUCK).join();
+            }
+            sessions.stamp(session, use.user());
             return true;
         });
+    }
+
+    /** For a session whose subscriptions cannot be seen. */
+    private boolean hasAllItMayHave(LastUsers.Use use, Rights.Topics allowed) {
+        return lastUsers.topicsOf(use.client(), use.vhost()).join().areWithin(allowed)
+                && !RoutingKeys.mayReachBeyond(allowed, topics.dollarRules().join());
     }
 
     private CompletableFuture<Boolean> record(LastUsers.Use use, Login login, RabbitMqSession session) {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -63,7 +64,12 @@ final class RabbitMqManagement {
     private static final ObjectReader JSON = new ObjectMapper().readerFor(JsonNode.class);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int MOST_CALLS_AT_ONCE = 32;
+    private static final int BAD_REQUEST = 400;
     private static final int NOT_FOUND = 404;
+    private static final int HAS_CRASHED = 500;
+
+    /** RabbitMQ takes 8,000 in a request's first line. */
+    private static final int MOST_PATH_CHARS = 7950;
 
     /** The lists with statistics are five seconds behind. */
     private static final String CURRENT = "?disable_stats=true&columns=";
@@ -99,7 +105,7 @@ final class RabbitMqManagement {
     /** A user that has connections to a virtual host. */
     record Connected(String user, String vhost) {}
 
-    /** Without the agent's own, which has a connection while it changes a binding. */
+    /** Without the agent's own, which has a connection while it changes a binding. See {@link RabbitMqVisitors}. */
     Set<Connected> connected() {
         return list(
                         "connections" + CURRENT + "user,vhost",
@@ -110,11 +116,31 @@ final class RabbitMqManagement {
                 .collect(Collectors.toSet());
     }
 
-    Set<String> connectedUsers() {
-        return connected().stream().map(Connected::user).collect(Collectors.toSet());
+    /** The names of a user's connections. This list is current on every release. */
+    Set<String> connectionsOf(String name) {
+        return Set.copyOf(list(
+                "connections/username/" + escape(name), row -> row.path("name").asText()));
     }
 
-    /** A single connection can be closed only once it has statistics, and only those have its client ID. */
+    /** @param device null unless it speaks MQTT */
+    record Described(String name, RabbitMqLogins.@Nullable Device device) {}
+
+    /** The connections that have statistics. */
+    List<Described> described() {
+        return list("connections?columns=name,user,protocol,client_properties.client_id", row -> {
+            String client = row.at("/client_properties/client_id").textValue();
+            return new Described(
+                    row.path("name").asText(),
+                    client == null || !row.path("protocol").asText("MQTT").contains("MQTT")
+                            ? null
+                            : new RabbitMqLogins.Device(row.path("user").asText(), client));
+        });
+    }
+
+    void closeConnection(String name) {
+        delete("connections/" + escape(name) + "?disable_stats=true");
+    }
+
     void closeConnectionsOf(String name) {
         delete("connections/username/" + escape(name));
     }
@@ -128,7 +154,7 @@ final class RabbitMqManagement {
                 "GET",
                 "queues/" + escape(vhost) + "/" + escape(name) + OF_A_QUEUE,
                 "",
-                true,
+                Set.of(NOT_FOUND),
                 answer -> answer.statusCode() != NOT_FOUND
                         && queueIn(JSON.readTree(answer.body())).isLasting());
     }
@@ -141,14 +167,18 @@ final class RabbitMqManagement {
                 row.path("auto_delete").asBoolean());
     }
 
-    List<Binding> bindingsOf(String vhost, String exchange) {
-        return list(
-                "exchanges/" + escape(vhost) + "/" + escape(exchange) + "/bindings/source",
-                RabbitMqManagement::bindingIn);
+    /** Empty if RabbitMQ cannot write the list, as when one binding has both arguments and a tilde, or a key that is no text. */
+    Optional<List<Binding>> bindingsOf(String vhost, String exchange) {
+        return bindingsIfListable("exchanges/" + escape(vhost) + "/" + escape(exchange) + "/bindings/source");
     }
 
-    List<Binding> bindingsOfQueue(String vhost, String queue) {
-        return bindingsAt("queues/" + escape(vhost) + "/" + escape(queue) + "/bindings");
+    /** The same, for one queue. */
+    Optional<List<Binding>> bindingsOfQueue(String vhost, String queue) {
+        return bindingsIfListable("queues/" + escape(vhost) + "/" + escape(queue) + "/bindings");
+    }
+
+    List<Binding> stampsOf(String vhost, String queue) {
+        return bindingsAt(pathOfBindings(vhost, EXCHANGE_OF_STAMPS, queue));
     }
 
     /** The first levels of the {@code $} topics that have been used. A mark binds an exchange to itself, and so routes nothing. */
@@ -158,7 +188,7 @@ final class RabbitMqManagement {
 
     void mark(String vhost, String level) {
         ObjectNode binding = JsonNodeFactory.instance.objectNode().put("routing_key", level);
-        var _ = call("POST", pathOfMarks(vhost), binding.toString(), true, HttpResponse::statusCode);
+        var _ = call("POST", pathOfMarks(vhost), binding.toString(), Set.of(NOT_FOUND), HttpResponse::statusCode);
     }
 
     private static String pathOfMarks(String vhost) {
@@ -167,12 +197,20 @@ final class RabbitMqManagement {
 
     /** None if the virtual host is missing. */
     private List<Binding> bindingsAt(String path) {
+        return call("GET", path, "", Set.of(NOT_FOUND), RabbitMqManagement::bindingsIn);
+    }
+
+    private Optional<List<Binding>> bindingsIfListable(String path) {
         return call(
                 "GET",
                 path,
                 "",
-                true,
-                answer -> answer.statusCode() == NOT_FOUND ? List.of() : rowsIn(answer, RabbitMqManagement::bindingIn));
+                Set.of(NOT_FOUND, HAS_CRASHED),
+                answer -> answer.statusCode() == HAS_CRASHED ? Optional.empty() : Optional.of(bindingsIn(answer)));
+    }
+
+    private static List<Binding> bindingsIn(HttpResponse<byte[]> answer) throws IOException {
+        return answer.statusCode() == NOT_FOUND ? List.of() : rowsIn(answer, RabbitMqManagement::bindingIn);
     }
 
     private static Binding bindingIn(JsonNode row) {
@@ -195,14 +233,28 @@ final class RabbitMqManagement {
                 "POST",
                 pathOfBindings(vhost, EXCHANGE_OF_STAMPS, queue),
                 binding.toString(),
-                true,
+                Set.of(NOT_FOUND),
                 HttpResponse::statusCode);
     }
 
-    /** The ID is decoded twice. That lets the keys {@code .} and {@code ..} through, which in a path would mean something else. */
-    void unbind(Binding binding) {
-        delete(pathOfBindings(binding.vhost, binding.exchange, binding.queue) + "/"
-                + escape(binding.id.replace(".", "%2E")));
+    /**
+     * The ID is decoded twice. So its first letter can be escaped, without which {@code .}, {@code ..}, {@code null} and
+     * {@code undefined} would mean something else.
+     *
+     * @return false if it is still there, as when its key is too long for a request
+     */
+    boolean unbind(Binding binding) {
+        String bindings = pathOfBindings(binding.vhost, binding.exchange, binding.queue);
+        String id = binding.id.matches("[.a-z].*")
+                ? "%%%02X%s".formatted((int) binding.id.charAt(0), binding.id.substring(1))
+                : binding.id;
+        String path = bindings + "/" + escape(id);
+        return (path.length() <= MOST_PATH_CHARS
+                        && call("DELETE", path, "", Set.of(BAD_REQUEST, NOT_FOUND), HttpResponse::statusCode) / 100
+                                == 2)
+                || bindingsIfListable(bindings)
+                        .filter(left -> !left.contains(binding))
+                        .isPresent();
     }
 
     private static String pathOfBindings(String vhost, String exchange, String queue) {
@@ -210,7 +262,7 @@ final class RabbitMqManagement {
     }
 
     private <T> List<T> list(String path, Function<JsonNode, T> read) {
-        return call("GET", path, "", false, answer -> rowsIn(answer, read));
+        return call("GET", path, "", Set.of(), answer -> rowsIn(answer, read));
     }
 
     private static <T> List<T> rowsIn(HttpResponse<byte[]> answer, Function<JsonNode, T> read) throws IOException {
@@ -223,14 +275,14 @@ final class RabbitMqManagement {
     }
 
     private void delete(String path) {
-        var _ = call("DELETE", path, "", true, HttpResponse::statusCode);
+        var _ = call("DELETE", path, "", Set.of(NOT_FOUND), HttpResponse::statusCode);
     }
 
     private interface Reader<T> {
         T read(HttpResponse<byte[]> answer) throws IOException;
     }
 
-    private <T> T call(String method, String path, String body, boolean mayBeMissing, Reader<T> reader) {
+    private <T> T call(String method, String path, String body, Set<Integer> expected, Reader<T> reader) {
         HttpRequest request = HttpRequest.newBuilder(api.resolve(path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .header("Content-Type", "application/json")
@@ -243,7 +295,7 @@ final class RabbitMqManagement {
         calls.acquireUninterruptibly();
         try {
             HttpResponse<byte[]> answer = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-            if (answer.statusCode() / 100 != 2 && !(mayBeMissing && answer.statusCode() == NOT_FOUND)) {
+            if (answer.statusCode() / 100 != 2 && !expected.contains(answer.statusCode())) {
                 throw new IOException("status " + answer.statusCode() + " for " + method + " " + path);
             }
             return reader.read(answer);

@@ -44,6 +44,9 @@ final class RabbitMqRules implements AutoCloseable {
     private final RabbitMqSweeper sweeper;
     private final RabbitMqConnections connections;
     private final RabbitMqIds ids;
+    private final RabbitMqVisitors visitors;
+    private final RabbitMqLogins logins;
+    private final RabbitMqBans bans;
     private final UndoneRights undone;
     private final Set<String> vhosts;
     private final String exchange;
@@ -57,9 +60,12 @@ final class RabbitMqRules implements AutoCloseable {
         this.topics = new RabbitMqTopics(broker, vhosts, undone::onAnswer);
         this.lastUsers = new LastUsers(broker);
         this.sessions = new RabbitMqSessions(management, topics, exchange);
-        this.sharing = new RabbitMqSharing(management, topics);
-        this.sweeper = new RabbitMqSweeper(sessions, lastUsers, sharing);
-        this.connections = new RabbitMqConnections(broker, management, topics, undone, sweeper::sweepSoon);
+        this.visitors = new RabbitMqVisitors(management);
+        this.sharing = new RabbitMqSharing(management, topics, visitors);
+        this.connections = new RabbitMqConnections(broker, management, topics, visitors, undone, this::sweepSoon);
+        this.sweeper = new RabbitMqSweeper(sessions, lastUsers, sharing, connections);
+        this.logins = connections.logins();
+        this.bans = new RabbitMqBans(broker, management, topics, logins);
         this.ids = new RabbitMqIds(broker, tables, lastUsers, topics, sessions);
     }
 
@@ -67,12 +73,18 @@ final class RabbitMqRules implements AutoCloseable {
     void start() {
         connections.start();
         sweeper.start();
+        bans.start();
+    }
+
+    private void sweepSoon() {
+        sweeper.sweepSoon();
     }
 
     @Override
     public void close() {
         connections.close();
         sweeper.close();
+        bans.close();
     }
 
     CompletableFuture<String> user(Form form) {
@@ -97,9 +109,11 @@ final class RabbitMqRules implements AutoCloseable {
                             .ifPresent(refusal -> {
                                 throw refusal;
                             });
+                    int number = logins.number();
                     Login login = broker.logins().open(user, device.password(), form.optional("client_id"), () -> {});
                     opened.set(login);
-                    return logIn(login, form);
+                    return logIn(login, form)
+                            .thenApply(answer -> answer + logins.admit(user, form.optional("client_id"), number));
                 })
                 .whenComplete((_, error) -> onAnswer(device, opened.get(), error))
                 .exceptionallyCompose(error -> {
@@ -166,7 +180,12 @@ final class RabbitMqRules implements AutoCloseable {
     }
 
     CompletableFuture<String> vhost(Form form) {
-        return judge(form, form.optional("client_id"), (_, _) -> YES);
+        String user = form.text("username");
+        String client = form.optional("client_id");
+        if (!management.isOwnUser(user)) {
+            visitors.note(new Connected(user, form.text("vhost")));
+        }
+        return judge(form, client, (_, _) -> logins.hasEnded(user, client, form.optional("tags"), true) ? NO : YES);
     }
 
     /** Most users get only what MQTT needs, since any other queue or exchange would be a way round their rights. */
@@ -189,16 +208,12 @@ final class RabbitMqRules implements AutoCloseable {
         });
     }
 
-    /** A failure refuses nothing, since the sweep stamps too. */
+    /** Without a stamp, the session would go by its ID's record, which a login at another RabbitMQ can change. */
     private CompletableFuture<Boolean> stamp(String vhost, String client, String queue, String user) {
         return Rounds.supply(() -> {
-                    sessions.stampQueue(vhost, client, queue, user);
-                    return true;
-                })
-                .exceptionally(_ -> {
-                    sweeper.sweepSoon();
-                    return true;
-                });
+            sessions.stampQueue(vhost, client, queue, user);
+            return true;
+        });
     }
 
     /** Only MQTT has a client ID. Other protocols can add keys in the header CC, which RabbitMQ before 4.1 never asks about. */
@@ -229,6 +244,9 @@ final class RabbitMqRules implements AutoCloseable {
             if (key.startsWith("$") && own.allow() == null) {
                 connections.noteDollarTopic(user.name());
             }
+            if (!publishes && RoutingKeys.beginsWithAWildcard(key)) {
+                connections.noteWildcard(user.name());
+            }
             String vhost = form.text("vhost");
             return topics.allowedTo(user, rights, own, vhost)
                     .thenCompose(allowed -> publishes
@@ -249,7 +267,7 @@ final class RabbitMqRules implements AutoCloseable {
                         + " there until a permission names that topic"));
                 return NO;
             }
-            return sweeper.awaitDollarRules()
+            return sweeper.awaitDollarRules(own.allow() == null ? null : key)
                     .thenCompose(_ -> Rounds.supply(() -> {
                         sharing.markAsUsed(vhost, key);
                         return true;
@@ -268,7 +286,9 @@ final class RabbitMqRules implements AutoCloseable {
         return topics.user(form.text("username"))
                 .thenCompose(user -> {
                     Rights rights = RabbitMqTopics.rightsOf(user.login(), client);
-                    return user.login().roles().isPresent() && mayEnter(rights, vhost)
+                    return user.login().roles().isPresent()
+                                    && mayEnter(rights, vhost)
+                                    && !logins.hasEnded(user.name(), client, form.optional("tags"), false)
                             ? allows.apply(user, rights)
                             : NO;
                 })

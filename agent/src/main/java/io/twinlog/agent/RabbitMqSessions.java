@@ -3,23 +3,33 @@ package io.twinlog.agent;
 import io.twinlog.agent.RabbitMqManagement.Binding;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.protocol.Failure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Reads and changes single sessions in RabbitMQ. Its calls block. */
 record RabbitMqSessions(RabbitMqManagement management, RabbitMqTopics topics, String exchange) {
     private static final Logger LOG = LoggerFactory.getLogger(RabbitMqSessions.class);
 
     RabbitMqSession find(String vhost, String client) {
-        return RabbitMqSession.of(
-                vhost,
-                client,
-                exchange,
-                MqttQueues.ofSubscriptions(client).stream()
-                        .flatMap(queue -> management.bindingsOfQueue(vhost, queue).stream())
-                        .toList());
+        return find(vhost, client, MqttQueues.ofSubscriptions(client));
+    }
+
+    private RabbitMqSession find(String vhost, String client, List<String> queues) {
+        List<Binding> bindings = new ArrayList<>();
+        List<String> unlistable = new ArrayList<>();
+        for (String queue : queues) {
+            management.bindingsOfQueue(vhost, queue).ifPresentOrElse(bindings::addAll, () -> {
+                if (management.hasLastingQueue(vhost, queue)) {
+                    unlistable.add(queue);
+                    bindings.addAll(management.stampsOf(vhost, queue));
+                }
+            });
+        }
+        return RabbitMqSession.of(vhost, client, exchange, bindings, unlistable);
     }
 
     /** Whether it outlasts its connection. */
@@ -29,15 +39,26 @@ record RabbitMqSessions(RabbitMqManagement management, RabbitMqTopics topics, St
                 .isPresent();
     }
 
-    /** Makes it the user's, and takes out what the user may not have. */
-    void handOver(RabbitMqSession session, FollowedUsers.User user, Rights rights) {
-        for (Binding binding : forbiddenIn(session, allowedIn(session, user, rights))) {
-            if (management.hasLastingQueue(session.vhost(), binding.queue())) {
-                management.unbind(binding);
-                logEnd(session, binding);
+    /** Takes out what its user may not have. It says whether all that RabbitMQ shows of that is gone. */
+    boolean removeForbidden(RabbitMqSession session, Rights.Topics allowed) {
+        boolean isClean = true;
+        for (Binding binding : session.subscriptions()) {
+            if (topics.mayBind(allowed, binding.key()).join()
+                    || !management.hasLastingQueue(session.vhost(), binding.queue())) {
+                continue;
             }
+            boolean isGone = management.unbind(binding);
+            isClean &= isGone;
+            LOG.atLevel(isGone ? Level.INFO : Level.WARN)
+                    .log(
+                            "The subscription of {} to {} {}",
+                            Failure.quote(session.client()),
+                            Failure.quote(binding.key()),
+                            isGone
+                                    ? "has ended, since it is not allowed"
+                                    : "is not allowed, and RabbitMQ cannot remove it");
         }
-        stamp(session, user.name());
+        return isClean;
     }
 
     Rights.Topics allowedIn(RabbitMqSession session, FollowedUsers.User user, Rights rights) {
@@ -45,30 +66,18 @@ record RabbitMqSessions(RabbitMqManagement management, RabbitMqTopics topics, St
                 .join();
     }
 
-    List<Binding> forbiddenIn(RabbitMqSession session, Rights.Topics allowed) {
-        return session.subscriptions().stream()
-                .filter(binding -> !topics.mayBind(allowed, binding.key()).join())
-                .toList();
-    }
-
-    static void logEnd(RabbitMqSession session, Binding binding) {
-        LOG.info(
-                "The subscription of {} to {} has ended, since it is not allowed",
-                Failure.quote(session.client()),
-                Failure.quote(binding.key()));
-    }
-
     /** For a queue that is about to get a subscription. */
     void stampQueue(String vhost, String client, String queue, String user) {
-        RabbitMqSession part = RabbitMqSession.of(vhost, client, exchange, management.bindingsOfQueue(vhost, queue));
-        stamp(part, Stream.of(queue), user);
+        stamp(find(vhost, client, List.of(queue)), Stream.of(queue), user);
     }
 
     void stamp(RabbitMqSession session, String user) {
         stamp(
                 session,
-                Stream.concat(session.stamps().stream(), session.subscriptions().stream())
-                        .map(Binding::queue)
+                Stream.concat(
+                                Stream.concat(session.stamps().stream(), session.subscriptions().stream())
+                                        .map(Binding::queue),
+                                session.unlistable().stream())
                         .distinct(),
                 user);
     }

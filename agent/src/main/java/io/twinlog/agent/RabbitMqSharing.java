@@ -41,6 +41,7 @@ final class RabbitMqSharing {
 
     private final RabbitMqManagement management;
     private final RabbitMqTopics topics;
+    private final RabbitMqVisitors visitors;
 
     /** The answers that open connections may have kept. Each value is unique, so that a sweep drops no grant that was renewed. */
     private final Map<Grant, Object> grants = new ConcurrentHashMap<>();
@@ -50,7 +51,8 @@ final class RabbitMqSharing {
 
     private boolean hasSwept;
 
-    RabbitMqSharing(RabbitMqManagement management, RabbitMqTopics topics) {
+    RabbitMqSharing(RabbitMqManagement management, RabbitMqTopics topics, RabbitMqVisitors visitors) {
+        this.visitors = visitors;
         this.management = management;
         this.topics = topics;
     }
@@ -87,11 +89,13 @@ final class RabbitMqSharing {
     void closeOutdated() {
         made.clear();
         Map<Grant, Object> given = Map.copyOf(grants);
-        Set<Connected> connected = management.connected();
+        Set<Connected> connected = visitors.all();
         List<Grant> inUse = new ArrayList<>(given.keySet());
         if (!hasSwept) {
-            connected.forEach(
-                    visitor -> Stream.of(Reach.values()).forEach(reach -> inUse.add(new Grant(visitor, reach))));
+            management
+                    .connected()
+                    .forEach(visitor ->
+                            Stream.of(Reach.values()).forEach(reach -> inUse.add(new Grant(visitor, reach))));
         }
         Rounds.forEach(inUse, grant -> {
             boolean isConnected = connected.contains(grant.visitor);

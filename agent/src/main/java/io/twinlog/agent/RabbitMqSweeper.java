@@ -4,8 +4,10 @@ import io.twinlog.agent.RabbitMqManagement.Binding;
 import io.twinlog.agent.RabbitMqManagement.Queue;
 import io.twinlog.broker.LastUsers;
 import io.twinlog.broker.policy.Rights;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,9 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Goes through the sessions that RabbitMQ has. It keeps each one's owner on record, and removes the bindings that it may not have. */
+/**
+ * Goes through the sessions that RabbitMQ has stored. It keeps each one's owner on record, and removes the bindings that it may not
+ * have. Any other session ends with its connection, which {@link RabbitMqConnections} closes.
+ */
 final class RabbitMqSweeper implements AutoCloseable {
     private static final long PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -31,13 +38,11 @@ final class RabbitMqSweeper implements AutoCloseable {
         final List<Binding> bindings = new ArrayList<>();
         final List<Queue> queues = new ArrayList<>();
 
+        /** Set if its virtual host's bindings could not be listed together. */
+        boolean lacksBindings;
+
         boolean isLasting() {
             return queues.stream().anyMatch(Queue::isLasting);
-        }
-
-        boolean canUnbind(Binding binding) {
-            return queues.stream()
-                    .noneMatch(queue -> queue.isExclusive() && queue.name().equals(binding.queue()));
         }
     }
 
@@ -46,18 +51,27 @@ final class RabbitMqSweeper implements AutoCloseable {
     private final LastUsers lastUsers;
     private final RabbitMqSharing sharing;
     private final RabbitMqSessions sessions;
+    private final RabbitMqConnections connections;
     private final ConcurrentLinkedQueue<Map.Entry<Id, String>> unstamped = new ConcurrentLinkedQueue<>();
     private final Rounds rounds = new Rounds("remove RabbitMQ's forbidden subscriptions", this::sweepIfDue);
     private final AtomicBoolean isDue = new AtomicBoolean(true);
     private long sweptAtNanos;
 
-    /** The {@link RabbitMqTopics#dollarGrowths} that the bindings have been judged by. */
+    /** The permissions for {@code $} topics that the connections and bindings have been judged by. Null before the first sweep. */
+    private volatile @Nullable Set<String> sweptRules;
+
+    /** Those that the connections have been closed for, which a failed sweep must not do again. */
+    private @Nullable Set<String> closedFor;
+
+    /** The {@link RabbitMqTopics#dollarGrowths} that those include. */
     private volatile long sweptGrowths = -1;
 
     private volatile CompletableFuture<Boolean> nextSweep = new CompletableFuture<>();
 
-    RabbitMqSweeper(RabbitMqSessions sessions, LastUsers lastUsers, RabbitMqSharing sharing) {
+    RabbitMqSweeper(
+            RabbitMqSessions sessions, LastUsers lastUsers, RabbitMqSharing sharing, RabbitMqConnections connections) {
         this.sharing = sharing;
+        this.connections = connections;
         this.sessions = sessions;
         this.management = sessions.management();
         this.topics = sessions.topics();
@@ -72,27 +86,41 @@ final class RabbitMqSweeper implements AutoCloseable {
         isDue.set(true);
     }
 
-    /** Completes once no first wildcard that is older than a permission for a {@code $} topic would get that topic, and no queue or exchange would. */
-    CompletableFuture<?> awaitDollarRules() {
-        return rounds.await(topics.dollarGrowths().thenCompose(this::swept));
+    /**
+     * Completes once no first wildcard that is older than a permission for a {@code $} topic would get that topic, and no queue or
+     * exchange would.
+     *
+     * @param permitted a key that some permission is known to allow. The watched copy of the permissions may have yet to show that
+     */
+    CompletableFuture<?> awaitDollarRules(@Nullable String permitted) {
+        return rounds.await(
+                topics.dollarGrowths().thenCompose(growths -> swept(growths, permitted, System.nanoTime())));
     }
 
-    private CompletableFuture<Boolean> swept(long growths) {
+    private CompletableFuture<Boolean> swept(long growths, @Nullable String permitted, long askedAtNanos) {
         CompletableFuture<Boolean> next = nextSweep;
-        return sweptGrowths >= growths
-                ? CompletableFuture.completedFuture(true)
-                : next.thenCompose(_ -> swept(growths));
+        boolean hasCaughtUp = sweptGrowths >= growths;
+        Set<String> rules = sweptRules;
+        if (hasCaughtUp && rules != null && (permitted == null || RoutingKeys.mayBeNamed(permitted, rules))) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return System.nanoTime() - askedAtNanos > Rounds.PATIENCE.toNanos()
+                ? new CompletableFuture<>()
+                : next.thenCompose(_ -> swept(growths, permitted, askedAtNanos));
     }
 
     private void sweepIfDue() {
         long growths = topics.dollarGrowths().join();
         if (isDue.getAndSet(false) || growths > sweptGrowths || System.nanoTime() - sweptAtNanos > PERIOD_NANOS) {
+            Set<String> rules = Set.copyOf(topics.dollarRules().join());
             try {
+                closeWildcards(rules);
                 sweep();
             } catch (RuntimeException failure) {
                 sweepSoon();
                 throw failure;
             }
+            sweptRules = rules;
             sweptAtNanos = System.nanoTime();
         }
         sweptGrowths = growths;
@@ -102,29 +130,87 @@ final class RabbitMqSweeper implements AutoCloseable {
         stampSome();
     }
 
+    /**
+     * A session that ends with its connection has no stamp, and its ID's record may be of another RabbitMQ. So that user is only one
+     * more to judge by its own rights, in case it came through another node's agent, or this one has just started.
+     */
+    private void closeWildcards(Set<String> rules) {
+        Set<String> added = new HashSet<>(rules);
+        added.removeAll(Objects.requireNonNullElse(closedFor, Set.of()));
+        if (!added.isEmpty()) {
+            Set<String> reached = ConcurrentHashMap.newKeySet();
+            Rounds.forEach(list().entrySet(), entry -> {
+                RabbitMqSession session = sessionOf(entry.getKey(), entry.getValue());
+                session.subscriptions().stream()
+                        .map(Binding::key)
+                        .filter(RoutingKeys::beginsWithAWildcard)
+                        .forEach(key -> session.owner()
+                                .or(() -> lastUsers
+                                        .keep(session.client(), session.vhost(), false)
+                                        .join())
+                                .filter(user -> isForbidden(session, user, key))
+                                .ifPresent(user -> {
+                                    connections.noteWildcard(user);
+                                    reached.add(user);
+                                }));
+            });
+            if (closedFor != null || !reached.isEmpty()) {
+                connections.enforceDollarRules(added).join();
+            }
+        }
+        closedFor = rules;
+    }
+
+    private boolean isForbidden(RabbitMqSession session, String user, String key) {
+        return allowedTo(topics.user(user).join(), session)
+                .filter(allowed -> !topics.mayBind(allowed, key).join())
+                .isPresent();
+    }
+
+    /** One session's failure keeps no other from being swept. */
     private void sweep() {
         Map<String, CompletableFuture<FollowedUsers.User>> users = new ConcurrentHashMap<>();
-        Set<String> toClose = ConcurrentHashMap.newKeySet();
+        AtomicReference<@Nullable RuntimeException> failed = new AtomicReference<>();
         unstamped.clear();
         Rounds.forEach(list().entrySet(), entry -> {
-            Id id = entry.getKey();
-            Listed listed = entry.getValue();
-            RabbitMqSession session = RabbitMqSession.of(id.vhost, id.client, sessions.exchange(), listed.bindings);
-            Optional<String> recorded =
-                    lastUsers.keep(id.client, id.vhost, listed.isLasting()).join();
-            if (listed.isLasting() && session.stamps().isEmpty()) {
-                recorded.ifPresent(owner -> unstamped.add(Map.entry(id, owner)));
+            try {
+                if (entry.getValue().isLasting()) {
+                    sweep(entry.getKey(), entry.getValue(), users);
+                }
+            } catch (UncheckedIOException failure) {
+                failed.set(failure);
             }
-            session.owner()
-                    .or(() -> recorded)
-                    .filter(owner -> removeForbidden(
-                            session,
-                            listed,
-                            users.computeIfAbsent(owner, topics::readAfresh).join()))
-                    .ifPresent(toClose::add);
         });
-        Rounds.forEach(toClose, management::closeConnectionsOf);
         sharing.closeOutdated();
+        Optional.ofNullable(failed.get()).ifPresent(failure -> {
+            throw failure;
+        });
+    }
+
+    /** A deleted user's session keeps its subscriptions, for whoever gets it. */
+    private void sweep(Id id, Listed listed, Map<String, CompletableFuture<FollowedUsers.User>> users) {
+        RabbitMqSession session = sessionOf(id, listed);
+        Optional<String> recorded = lastUsers.keep(id.client, id.vhost, true).join();
+        if (session.stamps().isEmpty()) {
+            recorded.ifPresent(owner -> unstamped.add(Map.entry(id, owner)));
+        }
+        session.owner()
+                .or(() -> recorded)
+                .flatMap(owner -> allowedTo(
+                        users.computeIfAbsent(owner, topics::readAfresh).join(), session))
+                .ifPresent(allowed -> sessions.removeForbidden(session, allowed));
+    }
+
+    private Optional<Rights.Topics> allowedTo(FollowedUsers.User user, RabbitMqSession session) {
+        return topics.rightsIfEnabled(user, session.client())
+                .join()
+                .map(rights -> sessions.allowedIn(session, user, rights));
+    }
+
+    private RabbitMqSession sessionOf(Id id, Listed listed) {
+        return listed.lacksBindings
+                ? sessions.find(id.vhost, id.client)
+                : RabbitMqSession.of(id.vhost, id.client, sessions.exchange(), listed.bindings, List.of());
     }
 
     /** For sessions from before stamps. One that a login has stamped since the sweep is left alone. */
@@ -151,42 +237,22 @@ final class RabbitMqSweeper implements AutoCloseable {
                     .ifPresent(listed -> listed.queues.add(queue));
         }
         for (String vhost : queues.stream().map(Queue::vhost).distinct().toList()) {
-            List<Binding> ofTopics = management.bindingsOf(vhost, sessions.exchange());
+            Optional<List<Binding>> ofTopics = management.bindingsOf(vhost, sessions.exchange());
+            Optional<List<Binding>> stamps = management.bindingsOf(vhost, RabbitMqManagement.EXCHANGE_OF_STAMPS);
+            if (ofTopics.isEmpty() || stamps.isEmpty()) {
+                all.forEach((id, listed) -> listed.lacksBindings |= id.vhost.equals(vhost));
+                continue;
+            }
             // For those that are older than the marks.
-            ofTopics.stream()
+            ofTopics.get().stream()
                     .filter(binding -> binding.key().startsWith("$"))
                     .forEach(binding -> sharing.markAsUsed(vhost, binding.key()));
-            Stream.concat(
-                            ofTopics.stream(),
-                            management.bindingsOf(vhost, RabbitMqManagement.EXCHANGE_OF_STAMPS).stream())
+            Stream.concat(ofTopics.get().stream(), stamps.get().stream())
                     .forEach(binding -> MqttQueues.subscriberOf(binding.queue())
                             .map(client -> all.get(new Id(vhost, client)))
                             .ifPresent(listed -> listed.bindings.add(binding)));
         }
         return all;
-    }
-
-    /**
-     * A deleted user's session keeps its subscriptions, for whoever gets it.
-     *
-     * @return whether the user's connections must be closed. That ends an exclusive queue, and keeps them from binding again on an
-     *     answer that RabbitMQ has kept. After a loss, the second has been seen to
-     */
-    private boolean removeForbidden(RabbitMqSession session, Listed listed, FollowedUsers.User owner) {
-        Rights rights = topics.rightsIfEnabled(owner, session.client()).join().orElse(null);
-        if (rights == null) {
-            return false;
-        }
-        Rights.Topics allowed = sessions.allowedIn(session, owner, rights);
-        boolean mustClose = false;
-        for (Binding binding : sessions.forbiddenIn(session, allowed)) {
-            if (listed.canUnbind(binding)) {
-                management.unbind(binding);
-            }
-            RabbitMqSessions.logEnd(session, binding);
-            mustClose |= !listed.canUnbind(binding) || RoutingKeys.include(allowed, binding.key());
-        }
-        return mustClose;
     }
 
     @Override

@@ -25,7 +25,7 @@ final class Rounds implements AutoCloseable {
     private static final int MOST_AT_ONCE = 256;
 
     /** Below the 15 s for which RabbitMQ waits for an answer. */
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final String purpose;
     private final Thread thread;

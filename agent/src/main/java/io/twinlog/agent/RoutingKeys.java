@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,10 +58,33 @@ final class RoutingKeys {
                         && !include(topics, rule.levels().getFirst() + afterFirstWord));
     }
 
+    /** Whether some key that they allow does so. They may be those of {@link RabbitMqTopics#ANY_CLIENT}. */
+    static boolean mayReachBeyond(Topics topics, Set<String> dollarRules) {
+        List<TopicFilter> allow = topics.allow();
+        return allow != null
+                && inWords(allow)
+                        .filter(rule -> RabbitMqTopics.beginsWithAWildcard(rule.toString()))
+                        .map(rule -> rule.levels().stream()
+                                .map(word -> word.equals("+") || word.contains(RabbitMqTopics.ANY_CLIENT) ? "*" : word)
+                                .collect(Collectors.joining(".")))
+                        .anyMatch(key -> reachesBeyond(topics, key, dollarRules));
+    }
+
     /** Whether {@link #reachesBeyond} has judged each binding by this key. */
     static boolean isNamed(String key, Set<String> dollarRules) {
         return include(
                 new Topics(dollarRules.stream().map(RoutingKeys::forAnyName).toList(), List.of()), key);
+    }
+
+    /** Whether one of them could be what allows this key to somebody, whatever its names are. */
+    static boolean mayBeNamed(String key, Set<String> dollarRules) {
+        List<String> asked = asFilter(key).levels();
+        return dollarRules.stream().anyMatch(rule -> {
+            int name = rule.split("/", 2)[0].indexOf('%');
+            return name >= 0
+                    ? key.startsWith(rule.substring(0, name))
+                    : inWords(List.of(forAnyName(rule))).anyMatch(words -> mayOverlap(words.levels(), asked));
+        });
     }
 
     /** A first level stays, since no wildcard stands for it. A name there may have dots. */

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -232,6 +233,89 @@ class AgentTest {
     }
 
     @Test
+    void anAdapterThatKnowsNoFatesIsNotToldToDestroyAnOutdatedSession() throws IOException {
+        JsonNode first = take("mover");
+        String stamp = judge(first, "").get("stamp").asText();
+        record(first);
+        release(first);
+        stop();
+        startAs("west");
+        release(ask(admit("mover", "ada").replace("}", ",'keepSession':true}")));
+        stop();
+        startAs("east");
+
+        assertThat(judge(take("mover"), stamp).toString()).contains("\"fate\":\"outdated\",\"stale\":false");
+    }
+
+    @Test
+    void anAdapterThatDiesOrKeepsNoReceiptsLeavesNoneOfThoseThatItGot() throws IOException {
+        for (boolean dies : List.of(true, false)) {
+            assertThat(receiptsOf(take("counter"), "1:0000000a")).isEmpty();
+            JsonNode heir = take("counter");
+            assertThat(record(heir)).isEqualTo("1:0000000a");
+            if (dies) {
+                socket.close();
+                connect();
+                assertThat(Waiting.until(() -> connectionOf("counter").isEmpty(), PATIENCE))
+                        .isTrue();
+            } else {
+                release(heir);
+            }
+
+            assertThat(receiptsOf(take("counter"), "")).isEmpty();
+        }
+    }
+
+    @Test
+    void aDeviceThatLeftBeforeItsAdapterHadReadThemKeepsItsReceipts() throws IOException {
+        ask("{'id':1,'op':'hello','version':8}");
+        receiptsOf(take("hasty"), "1:0000000a");
+        JsonNode unread = take("hasty");
+        record(unread);
+        release(unread);
+
+        assertThat(receiptsOf(take("hasty"), "")).isEqualTo("1:0000000a");
+    }
+
+    @Test
+    void aReceiptThatCannotBeReadKeepsNoConnectionAndSpoilsNoOther() throws IOException {
+        JsonNode held = take("wrapped");
+        record(held);
+
+        assertThat(ask("{'id':1,'op':'release','receipts':'0:undefined,2:0000000b','connection':"
+                                + held.get("connection") + "}")
+                        .at("/error/message")
+                        .asText())
+                .contains("0:undefined");
+        assertThat(connectionOf("wrapped")).isEmpty();
+        assertThat(receiptsOf(take("wrapped"), "")).isEqualTo("2:0000000b");
+    }
+
+    /** For a lasting session. */
+    private JsonNode take(String client) throws IOException {
+        JsonNode checked = ask(admit(client, "ada").replace("admit", "check").replace("}", ",'keepSession':true}"));
+        return ask("{'id':1,'op':'take','waitedMs':0,'admission':" + checked.get("admission") + "}");
+    }
+
+    private JsonNode judge(JsonNode taken, String stamp) throws IOException {
+        return ask("{'id':1,'op':'judge','stamp':'" + stamp + "','connection':" + taken.get("connection") + "}");
+    }
+
+    /** Gives its receipts. */
+    private String record(JsonNode taken) throws IOException {
+        return ask("{'id':1,'op':'record','connection':" + taken.get("connection") + "}")
+                .get("receipts")
+                .asText();
+    }
+
+    /** Gives those that it inherits, and releases it with these. */
+    private String receiptsOf(JsonNode taken, String left) throws IOException {
+        String inherited = record(taken);
+        ask("{'id':1,'op':'release','receipts':'" + left + "','connection':" + taken.get("connection") + "}");
+        return inherited;
+    }
+
+    @Test
     void aListOfSessionsIsCompleteOnlyAfterItsEarlierPages() throws IOException {
         send("{'id':1,'op':'stored','clients':['first','','first'],'complete':false}");
         send("{'id':2,'op':'stored','clients':['last'],'complete':true}");
@@ -281,7 +365,8 @@ class AgentTest {
                         .has("ticket"))
                 .isTrue();
         assertThat(ask(admit("b", "binary")).at("/error/code").asText()).isEqualTo("denied");
-        assertThat(http("user?username=binary&password=%FF%00", "localhost")).endsWith("\nallow monitoring");
+        assertThat(http("user?username=binary&password=%FF%00", "localhost"))
+                .containsPattern("\nallow monitoring twinlog-[0-9]+$");
     }
 
     @Test

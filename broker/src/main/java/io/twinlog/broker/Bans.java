@@ -11,6 +11,7 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +41,11 @@ public final class Bans {
     private final Consumer<String> onBanned;
     private final Set<Ban> banned = ConcurrentHashMap.newKeySet();
 
+    /** How many of those have each client ID. */
+    private final Map<String, Integer> mentioned = new ConcurrentHashMap<>();
+
+    private long additions;
+
     /** The latest, while it is under way. It is guarded by this object. */
     private @Nullable Listing listing;
 
@@ -59,7 +65,17 @@ public final class Bans {
                 .build();
     }
 
-    boolean cover(String clientId, Login login) {
+    /** It rises with each new ban. */
+    public synchronized long additions() {
+        return additions;
+    }
+
+    /** Whether the ID may be banned for some tenant. */
+    public boolean mention(String clientId) {
+        return mentioned.containsKey(clientId);
+    }
+
+    public boolean cover(String clientId, Login login) {
         if (banned.isEmpty()) {
             return false;
         }
@@ -78,7 +94,7 @@ public final class Bans {
             listing.heardOf.add(ban);
         }
         if (change.newRow() == null) {
-            banned.remove(ban);
+            remove(ban);
         } else {
             add(ban);
         }
@@ -86,7 +102,15 @@ public final class Bans {
 
     private void add(Ban ban) {
         if (banned.add(ban)) {
+            mentioned.merge(ban.clientId, 1, Integer::sum);
+            additions++;
             onBanned.accept(ban.clientId);
+        }
+    }
+
+    private void remove(Ban ban) {
+        if (banned.remove(ban)) {
+            mentioned.computeIfPresent(ban.clientId, (same, count) -> count == 1 ? null : count - 1);
         }
     }
 
@@ -118,7 +142,9 @@ public final class Bans {
         }
         listing = null;
         if (isWhole) {
-            banned.removeIf(ban -> !own.found.contains(ban) && !own.heardOf.contains(ban));
+            banned.stream()
+                    .filter(ban -> !own.found.contains(ban) && !own.heardOf.contains(ban))
+                    .forEach(this::remove);
             own.found.stream().filter(ban -> !own.heardOf.contains(ban)).forEach(this::add);
         }
         return true;

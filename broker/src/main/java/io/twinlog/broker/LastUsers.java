@@ -169,6 +169,13 @@ public final class LastUsers {
         });
     }
 
+    /** All that a session of the ID may have subscribed to. */
+    public CompletableFuture<PastTopics> topicsOf(String client, String vhost) {
+        Twinlog db = broker.db();
+        return withTable(db, () -> db.reads().getAsync(table.name(), keyOf(client, vhost)))
+                .thenApply(row -> Objects.requireNonNullElse(lastIn(row), Last.UNKNOWN).topics);
+    }
+
     /** Adds the topics that a user has as it subscribes, which it may have got since its login. It does not wait, and outlasts an outage. */
     public void noteSubscription(Use use) {
         if (unwritten.add(use)) {
