@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 import { connect, createServer } from "node:net";
 import { after, before, describe, test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Aedes } from "aedes";
 import mqttPacket from "mqtt-packet";
@@ -24,6 +25,7 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
   const published = [];
   /** @type {Map<string, import("aedes").Client>} */
   const arrivals = new Map();
+  let redisPort = 0;
 
   /** @type {(name: string, redisPort: number, mq?: unknown) => Promise<any>} */
   async function startBroker(name, redisPort, mq) {
@@ -60,7 +62,7 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
   }
 
   before(async () => {
-    const port = await freePort();
+    const port = (redisPort = await freePort());
     await site
       .start(["redis-server", "--bind", "127.0.0.1", "--port", `${port}`, "--save", ""])
       .printed("Ready to accept");
@@ -171,7 +173,7 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
   });
 
   test("a dead broker's will is published once, though two brokers wait to have it judged", async () => {
-    const gate = await site.connectPatiently(west.port, "gate", {
+    await site.connectPatiently(west.port, "gate", {
       will: { topic: "siren", payload: Buffer.from("gone") },
     });
     const stored = await west.persistence.getWill({ id: "gate" });
@@ -186,9 +188,20 @@ describe("With two Aedes on one Redis", { timeout: 600_000 }, () => {
       published.filter((line) => line.startsWith("siren")),
       ["siren gone"],
     );
-    // The store leaves a rejection unhandled if its connection closes while it deletes a will.
-    await gate.endAsync();
-    await until(async () => !(await west.persistence.getWill({ id: "gate" })));
+  });
+
+  test("a store that fails while it handles a will ends no process", async (t) => {
+    const persistence = inRedis({ host: "127.0.0.1", port: redisPort });
+    const broker = await Aedes.createBroker({ persistence });
+    t.after(() => broker.close());
+    useTwinlog(broker, { socket: site.socketOf("nobody"), warn: () => {} });
+    await persistence.destroy();
+    const will = { topic: "siren", payload: "gone" };
+    await until(() => persistence.putWill({ id: "gate" }, will).then(() => false, Boolean));
+    // As Aedes does in a CONNECT.
+    await persistence.delWill({ id: "gate" }).finally(() => {});
+    // The runner fails this test if a rejection is left unhandled.
+    await nextTurn();
   });
 
   test("a connection whose session has ended closes without its agent, and so acknowledges nothing for the next", async () => {

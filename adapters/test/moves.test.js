@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createRequire } from "node:module";
 import { join } from "node:path";
+import { Readable } from "node:stream";
 import { after, before, describe, test } from "node:test";
-import { setImmediate as nextTurn } from "node:timers/promises";
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Aedes } from "aedes";
 import { useTwinlog } from "../aedes/src/index.js";
@@ -20,6 +21,7 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
   const brokers = {};
   /** What Aedes has warned of, and has set aside. @type {string[]} */
   const reports = [];
+  let redisAddress = {};
 
   /** @type {(name: string, persistence?: any, mq?: unknown) => Promise<void>} */
   async function startAedes(name, persistence, mq) {
@@ -49,6 +51,7 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
   before(async () => {
     await site.up(1);
     const [address, address12] = [await site.startRedis(), await site.startRedis()];
+    redisAddress = address;
     const inRedis = () => require("aedes-persistence-redis")(address);
     await Promise.all([
       startAedes("memory"),
@@ -103,6 +106,13 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     return async () => (await Promise.all(readers.map(heardBy))).flat();
   }
 
+  /** The time within which a device repeats its messages has then passed. @param {RawDevice} device */
+  async function goOn(device) {
+    await device.ask({ cmd: "pingreq" }, "pingresp");
+    await sleep(3100);
+    await device.ask({ cmd: "pingreq" }, "pingresp");
+  }
+
   const routes = [
     ["memory", "other"],
     ["redis", "other"],
@@ -150,6 +160,26 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
       assert.deepEqual(await heard(), ["same"]);
     });
 
+    if (here === "memory" || here === "artemis") {
+      scenario("is heard if it has forgotten its message, and the first try of an equal one is lost", async (id) => {
+        const heard = await listen(id, there);
+        await (await RawDevice.connect(brokers[here].port, id)).publish(id, "same");
+        await goOn(await RawDevice.connect(brokers[there].port, id));
+        await (await RawDevice.connect(brokers[there].port, id)).publish(id, "same", true);
+        assert.deepEqual(await heard(), ["same"]);
+      });
+
+      scenario("has a message delivered once that it repeats late, and again on its next connection", async (id) => {
+        const heard = await listen(id, there);
+        await (await RawDevice.connect(brokers[here].port, id)).publish(id, "once");
+        const slow = await RawDevice.connect(brokers[there].port, id);
+        await goOn(slow);
+        await slow.publish(id, "once", true);
+        await (await RawDevice.connect(brokers[there].port, id)).publish(id, "once", true);
+        assert.deepEqual(await heard(), []);
+      });
+    }
+
     scenario("does not resume the session that it has left behind", async (id) => {
       assert.deepEqual([await visit(here, id, id), await visit(here, id)], [false, true]);
       assert.equal(await visit(there, id), false);
@@ -179,6 +209,74 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
         [`Set aside 1 of the messages for "${id}"`, `${id} rest`],
       );
       assert.deepEqual(await heardBy(await resume(here, id)), []);
+    });
+
+    scenario("is served again, though it had left a message and no subscription", async (id) => {
+      const first = await RawDevice.connect(brokers[here].port, id);
+      await first.subscribe(`${id}/old`, 1);
+      await send(here, `${id}/old`, "old");
+      await first.next("publish");
+      await first.ask({ cmd: "unsubscribe", messageId: 3, unsubscriptions: [`${id}/old`] }, "unsuback");
+      await visit(there, id);
+      await visit(here, id, `${id}/new`);
+      await send(here, `${id}/new`, "new");
+      const back = await RawDevice.connect(brokers[here].port, id);
+      assert.equal(`${(await back.next("publish")).payload}`, "new");
+      assert.ok(reports.includes(`${id} old`));
+    });
+
+    for (const qos of [1, 2]) {
+      scenario(`gets a message that was on its way with QoS ${qos} ${qos === 1 ? "" : "not "}again`, async (id) => {
+        const first = await RawDevice.connect(brokers[here].port, id);
+        await first.subscribe(id, qos);
+        // On Redis, the one copy of the message has whatever number and QoS this subscriber has got it with.
+        const neighbour = await RawDevice.connect(brokers[here].port, `beside-${id}`);
+        await neighbour.subscribe(id, 3 - qos);
+        await send(here, id, "sent");
+        await Promise.all([first.next("publish"), neighbour.next("publish")]);
+        first.leave();
+        await until(() => !brokers[here].clients[id]);
+        await send(here, id, "queued");
+        await visit(there, id);
+        const back = await resume(here, id);
+        await back.subscribeAsync(id, { qos: 2 });
+        await until(() => back.received.includes(`${id} queued`));
+        assert.deepEqual(await heardBy(back), qos === 1 ? ["sent", "queued"] : ["queued"]);
+        assert.equal(reports.includes(`${id} sent`), qos === 2);
+      });
+    }
+
+    scenario("has all of a long backlog judged", async (id) => {
+      await visit(here, id, `${id}/#`);
+      const publish = promisify(brokers[here].publish.bind(brokers[here]));
+      for (let i = 0; i < 1200; i++) await publish({ topic: `${id}/${i < 1199 ? "b" : "a"}`, payload: `${i}`, qos: 1 });
+      await visit(there, id);
+      const back = await resume(here, id);
+      await back.subscribeAsync(`${id}/a`, { qos: 1 });
+      assert.deepEqual(await heardBy(back), ["1199"]);
+      assert.deepEqual(await heardBy(await resume(here, id)), []);
+      assert.equal(reports.filter((text) => text.startsWith(`${id} `)).length, 1199);
+    });
+
+    scenario("has what is set aside kept until the program listens", async (id) => {
+      const [listener] = brokers[here].listeners("undelivered");
+      brokers[here].off("undelivered", listener);
+      try {
+        await visit(here, id, id);
+        for (const text of ["one", "two"]) await send(here, id, text);
+        await visit(there, id);
+        await visit(here, id, `${id}/other`);
+        assert.deepEqual(await heardBy(await resume(here, id)), []);
+      } finally {
+        brokers[here].on("undelivered", listener);
+      }
+      await until(() => reports.includes(`${id} two`));
+      assert.deepEqual(
+        reports.filter((text) => text.startsWith(`${id} `)),
+        [`${id} one`, `${id} two`],
+      );
+      const kept = () => Readable.from(brokers[here].persistence.outgoingStream({ id: "$twinlog" })).toArray();
+      await until(async () => (await kept()).length === 0);
     });
 
     scenario("has nothing more queued for it", async (id) => {
@@ -276,6 +374,67 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     await isInHook;
     await (await RawDevice.connect(brokers.other.port, "hooked")).publish("hooked", "once", true);
     assert.deepEqual(await heard(), ["changed"]);
+  });
+
+  test("has a message delivered once that a hook let through long after it had moved", async (t) => {
+    const heard = await listen("overdue", "memory", "other");
+    const { memory } = brokers;
+    t.after(() => (memory.hook = undefined));
+    /** @type {((outcome?: unknown) => void) | undefined} */
+    let letThrough;
+    memory.hook = () => new Promise((resolve) => ([memory.hook, letThrough] = [undefined, resolve]));
+    const first = await RawDevice.connect(memory.port, "overdue");
+    first.send({ cmd: "publish", topic: "overdue", payload: "once", qos: 2, messageId: 1 });
+    await until(() => letThrough);
+    await (await RawDevice.connect(brokers.other.port, "overdue")).publish("overdue", "once", true);
+    letThrough?.();
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("is refused while a stalled store has its message, which is then delivered once", async () => {
+    const heard = await listen("stalled", "redis", "other");
+    const first = await RawDevice.connect(brokers.redis.port, "stalled");
+    const admin = new (require("ioredis"))(redisAddress);
+    await admin.call("client", "pause", 600_000, "write");
+    try {
+      first.send({ cmd: "publish", topic: "stalled", payload: "once", qos: 2, messageId: 1 });
+      await until(async () => /blocked_clients:[1-9]/.test(await admin.info("clients")));
+      await assert.rejects(site.connect(brokers.other.port, "stalled", { clean: false }), { code: 3 });
+    } finally {
+      await admin.call("client", "unpause");
+      admin.disconnect();
+    }
+    await (await RawDevice.connect(brokers.other.port, "stalled")).publish("stalled", "once", true);
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  for (const name of ["memory", "redis", "redis-12"]) {
+    test(`is heard on ${name}, though that has kept a number of a session that it was told it lacks`, async () => {
+      const id = `forgetful-${name}`;
+      const heard = await listen(id, name);
+      const first = await RawDevice.connect(brokers[name].port, id);
+      await first.publish(id, "same");
+      first.leave();
+      await until(async () => (await site.brokersOf(id)).length === 0);
+      // As after a broker that was killed.
+      if (name !== "memory") await site.twinlog(`update mqtt_sessions client=${id} receipts=`);
+      const second = await RawDevice.connect(brokers[name].port, id);
+      assert.equal(second.hadSession, false);
+      await goOn(second);
+      await (await RawDevice.connect(brokers[name].port, id)).publish(id, "same", true);
+      assert.deepEqual(await heard(), ["same", "same"]);
+    });
+  }
+
+  test("has a message delivered once, though its broker was stopped", async () => {
+    await startAedes("stopped");
+    const heard = await listen("parting", "other");
+    await (await RawDevice.connect(brokers.stopped.port, "parting")).publish("parting", "once");
+    await promisify(brokers.stopped.close.bind(brokers.stopped))();
+    await brokers.stopped.agent.stop();
+    await (await RawDevice.connect(brokers.other.port, "parting")).publish("parting", "once", true);
+    await site.twinlog("sessions forget stopped");
+    assert.deepEqual(await heard(), []);
   });
 
   test("has a message delivered once, though it left while its agent was down", async () => {

@@ -6,6 +6,7 @@ import { until } from "./harness.js";
 export class RawDevice {
   /** @type {any[]} */
   unread = [];
+  hadSession = false;
   #socket;
 
   /** @param {number} port */
@@ -20,10 +21,10 @@ export class RawDevice {
   static async connect(port, clientId) {
     const device = new RawDevice(port);
     const login = { clientId, clean: false, username: "ada", password: Buffer.from("key"), keepalive: 0 };
-    const { returnCode } = await device.ask({ cmd: "connect", ...login }, "connack");
+    const { returnCode, sessionPresent } = await device.ask({ cmd: "connect", ...login }, "connack");
     if (returnCode === 3) return RawDevice.connect(port, clientId);
     if (returnCode !== 0) throw new Error(`CONNACK ${returnCode}`);
-    return device;
+    return Object.assign(device, { hadSession: sessionPresent });
   }
 
   /** @param {any} packet */
@@ -57,8 +58,8 @@ export class RawDevice {
   }
 
   /** @param {string} topic */
-  subscribe(topic) {
-    return this.ask({ cmd: "subscribe", messageId: 2, subscriptions: [{ topic, qos: 2 }] }, "suback");
+  subscribe(topic, qos = 2) {
+    return this.ask({ cmd: "subscribe", messageId: 2, subscriptions: [{ topic, qos }] }, "suback");
   }
 
   leave() {

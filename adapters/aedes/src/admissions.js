@@ -1,4 +1,4 @@
-import { setImmediate as nextPoll } from "node:timers/promises";
+import { setImmediate as nextPoll, setTimeout as sleep } from "node:timers/promises";
 import { Refusal } from "./agent.js";
 import { hasLeft, HeldPackets, requireWanted } from "./held-packets.js";
 import { Retained } from "./retained.js";
@@ -22,6 +22,9 @@ import { unless } from "./unless.js";
  */
 
 /** @typedef {{ cameAt: number, willTopic: string | undefined, held: HeldPackets }} Arrival */
+
+/** How long a broker that stops waits for its store and for Twinlog. */
+const STOP_PATIENCE_MS = 10_000;
 
 /** @type {(reason: string, message: string) => Refusal} */
 const denial = (reason, message) => new Refusal({ code: "denied", reason, message });
@@ -47,6 +50,10 @@ export class Admissions {
   #closings = new WeakMap();
   /** Why this broker has closed a client. @type {WeakMap<Client, string>} */
   #ends = new WeakMap();
+  /** The clients with lasting sessions, from their admission until Twinlog has their receipts. @type {Set<Client>} */
+  #lasting = new Set();
+  /** Set once the broker stops. @type {(() => void) | undefined} */
+  #onNoneLasting;
   /** An entry outlasts its connection, for the will. @type {WeakMap<Client, Rights>} */
   rights = new WeakMap();
 
@@ -128,6 +135,16 @@ export class Admissions {
     }
   }
 
+  /** Admits nobody else, and has the devices' receipts left for their next brokers. Aedes must still be able to publish meanwhile. */
+  async stop() {
+    const left = new Promise((resolve) => (this.#onNoneLasting = () => resolve(true)));
+    if (this.#lasting.size === 0) return;
+    for (const client of this.#lasting) void this.#close(client);
+    const patience = new AbortController();
+    await Promise.race([left, sleep(STOP_PATIENCE_MS, undefined, { signal: patience.signal })]);
+    patience.abort();
+  }
+
   /**
    * A connection leaves its session behind, so it is looked for first.
    * @param {string} id
@@ -199,6 +216,7 @@ export class Admissions {
     await nextPoll();
     await nextPoll();
     if (hasLeft(client)) throw new Error("the client has left");
+    this.#requireRunning();
     if (unentitledUser !== undefined && this.#hasOtherUser(client.id, unentitledUser)) {
       throw denial("id_in_use", "the client ID is in use");
     }
@@ -210,12 +228,18 @@ export class Admissions {
    * @param {AbortSignal} signal
    */
   async #settle(client, connection, signal) {
-    if (client.conn.destroyed) this.#agent.release(connection);
+    if (client.conn.destroyed) void this.#agent.release(connection);
     else client.conn.once("close", () => this.#release(client, connection));
+    if (!client.conn.destroyed && !client.clean) this.#lasting.add(client);
     this.rights.set(client, connection);
+    this.#requireRunning();
     await this.sessions.settle(client, connection, signal);
     // If its closing ended later, Aedes would take the new client for it, and unregister that.
     await this.#closeAll(client.id);
+  }
+
+  #requireRunning() {
+    if (this.#onNoneLasting) throw new Error("the broker is stopping");
   }
 
   /**
@@ -260,7 +284,8 @@ export class Admissions {
     if (this.#owners.get(client.id)?.client === client) this.#owners.delete(client.id);
     const hasDisconnected = /** @type {{ _disconnected?: boolean }} */ (client)._disconnected;
     const why = this.#ends.get(client) ?? (hasDisconnected ? "left" : undefined);
-    this.#agent.release(connection, await this.sessions.receipts.handBack(client), why);
+    await this.#agent.release(connection, await this.sessions.receipts.handBack(client), why);
+    if (this.#lasting.delete(client) && this.#lasting.size === 0) this.#onNoneLasting?.();
   }
 
   /** Closes the clients that have been let in with an ID. @param {string} id */

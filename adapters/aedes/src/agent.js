@@ -48,8 +48,8 @@ export class Connection {
   isHeld = true;
   /** The open messages of QoS 2 that it got from the agent or, once it has closed, that it leaves. @type {string | undefined} */
   receipts;
-  /** Whether it has closed, and is to be resumed only to hand back its receipts. */
-  hasClosed = false;
+  /** Set if it has closed, and is to be resumed only to hand back its receipts. @type {((outcome: unknown) => void) | undefined} */
+  onHandedBack;
 
   /**
    * @param {Message} admission
@@ -237,15 +237,17 @@ export class Agent {
    * @param {Connection} connection
    * @param {string} [receipts] those that are still open
    * @param {string} [why] what has ended it, if this broker knows
+   * @returns {Promise<unknown> | undefined} resolves once the agent has dealt with its receipts, if it has any
    */
   release(connection, receipts = connection.receipts, why = undefined) {
-    if (!connection.isHeld && !connection.endedBy && receipts !== connection.receipts) {
-      Object.assign(connection, { receipts, hasClosed: true });
-      return;
+    if (!connection.isHeld && !connection.endedBy && receipts) {
+      connection.receipts = receipts;
+      return new Promise((resolve) => (connection.onHandedBack ??= resolve));
     }
     clearTimeout(connection.retry);
     this.#connections.delete(connection.id);
-    this.#link.send({ op: "release", connection: connection.id, receipts, why });
+    const request = { op: "release", connection: connection.id, receipts, why };
+    return receipts ? this.request(request).catch(() => {}) : void this.#link.send(request);
   }
 
   /** The agent then releases whatever is left. */
@@ -296,8 +298,9 @@ export class Agent {
       this.#resumeSome();
       connection.isHeld = !answer.error;
       const isAnswered = !answer.error || answer.error.code === "denied";
-      if (!this.#connections.has(connection.id) || (connection.hasClosed && isAnswered)) {
-        this.release(connection);
+      if (!this.#connections.has(connection.id) || (connection.onHandedBack && isAnswered)) {
+        const released = this.release(connection, connection.isHeld ? connection.receipts : "");
+        connection.onHandedBack?.(released);
       } else if (!answer.error) {
         connection.update(answer);
       } else if (answer.error.code === "denied") {

@@ -1,7 +1,10 @@
 import { Readable } from "node:stream";
 import { promisify } from "node:util";
 import { keyOf, withoutParking } from "./queues.js";
+import { connectionOf } from "./redis-connection.js";
+import { SentMessages } from "./sent-messages.js";
 import { Topics } from "./topics.js";
+import { Undelivered } from "./undelivered.js";
 
 /**
  * @import { Client } from "aedes"
@@ -10,6 +13,14 @@ import { Topics } from "./topics.js";
  * @import { Owner, Packet } from "./sessions.js"
  */
 
+/** @param {Packet[]} messages */
+const byKey = (messages) => new Map(messages.map((message) => [keyOf(message), message]));
+
+/** @param {AsyncIterable<Packet>} queue */
+async function* unparked(queue) {
+  for await (const message of queue) yield withoutParking(message);
+}
+
 /**
  * The messages that were queued for a session which is outdated, since its device has been at another broker. The device may have
  * unsubscribed there. So each waits in the queue until the device subscribes to it again.
@@ -17,7 +28,8 @@ import { Topics } from "./topics.js";
 export class Backlogs {
   #broker;
   #writes;
-  #warn;
+  #sent;
+  #undelivered;
   /** The messages that wait for a subscription of each client, by their keys. @type {WeakMap<Owner, Map<string, Packet>>} */
   #waiting = new WeakMap();
 
@@ -29,14 +41,16 @@ export class Backlogs {
   constructor(broker, writes, warn) {
     this.#broker = broker;
     this.#writes = writes;
-    this.#warn = warn;
     const store = broker.persistence;
+    this.#sent = new SentMessages(broker, connectionOf(store));
+    this.#undelivered = new Undelivered(broker, warn);
     const [enqueue, read] = [store.outgoingEnqueue.bind(store), store.outgoingStream.bind(store)];
     // This marks what a program sends to one client. A store keeps only Aedes's fields, and a queue has no use for this one.
     store.outgoingEnqueue = (recipient, packet, ...rest) => enqueue(recipient, { ...packet, nl: true }, ...rest);
     store.outgoingStream = (client) => {
       const waiting = this.#waiting.get(client);
-      if (!waiting) return read(client);
+      // Release 0.8.0 could leave a parked message in a session that is not marked.
+      if (!waiting) return client.subscriptions ? Readable.from(unparked(read(client))) : read(client);
       const withheld = new Set(waiting.keys());
       return Readable.from(read(client))
         .filter((message) => !withheld.has(keyOf(message)))
@@ -55,27 +69,48 @@ export class Backlogs {
    */
   async open(client, stamp) {
     const { id } = client;
-    /** @type {Packet[]} */
-    const queued = await Readable.from(this.#broker.persistence.outgoingStream({ id })).toArray();
+    let queued = await this.#writes.wholeQueue(id);
     if (queued.length === 0) return this.#writes.forgetBacklog(id, stamp);
     const filters = (await this.#broker.persistence.subscriptionsByClient({ id })).map(({ topic }) => topic);
+    if (filters.length === 0) queued = await this.#endExchanges(id, stamp, queued);
     const wanted = new Topics({ allow: filters, deny: [] });
     const unwanted = queued.filter(({ cmd, nl, topic = "" }) => cmd !== "pubrel" && !nl && !wanted.include(topic));
-    const byKey = new Map(unwanted.map((message) => [keyOf(message), message]));
-    if (filters.length === 0) {
-      // The device has those messages, and is about to be told that there is no session.
-      const releases = queued.filter(({ cmd }) => cmd === "pubrel");
-      await this.#writes.unqueue(id, stamp, releases);
-      await this.#writes.park(id, unwanted);
-    } else if (byKey.size > 0) {
-      this.#warn(
-        `Set aside ${byKey.size} of the messages for ${JSON.stringify(id)}, which moved and no longer subscribes to them`,
-      );
-      for (const message of byKey.values()) this.#broker.emit("undelivered", withoutParking(message), id);
-      await this.#writes.unqueue(id, stamp, unwanted);
-      byKey.clear();
-    }
-    this.#waiting.set(client, byKey);
+    if (filters.length === 0) await this.#writes.park(id, unwanted);
+    else await this.#setAside(id, stamp, unwanted, "which moved and no longer subscribes to them");
+    this.#waiting.set(client, byKey(filters.length === 0 ? unwanted : []));
+  }
+
+  /** Call it when a session has ended. @param {string} id */
+  forget(id) {
+    return this.#sent.forget(id);
+  }
+
+  /**
+   * The device is about to be told that there is no session, and would take the repeat of a message of QoS 2 for a new one.
+   * @param {string} id
+   * @param {string} stamp
+   * @param {Packet[]} queued
+   * @returns {Promise<Packet[]>} the rest
+   */
+  async #endExchanges(id, stamp, queued) {
+    const releases = queued.filter(({ cmd }) => cmd === "pubrel");
+    await this.#writes.unqueue(id, stamp, releases);
+    const sent = await this.#sent.among(id, queued);
+    await this.#setAside(id, stamp, sent, "which moved while they were on their way to it with QoS 2");
+    await this.#sent.forget(id);
+    const gone = new Set([...releases, ...sent]);
+    return queued.filter((message) => !gone.has(message));
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} stamp
+   * @param {Packet[]} messages
+   * @param {string} why
+   */
+  async #setAside(id, stamp, messages, why) {
+    await this.#undelivered.setAside(id, [...byKey(messages).values()], why);
+    await this.#writes.unqueue(id, stamp, messages);
   }
 
   /**

@@ -1,16 +1,26 @@
 import { createHash } from "node:crypto";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { connectionOf, numbersOf } from "./redis-connection.js";
 
 /**
- * @import { Owner, Packet, Persistence } from "./sessions.js"
+ * @import { Broker } from "./admissions.js"
+ * @import { Owner, Packet } from "./sessions.js"
  * @typedef {object} Book
  * @property {Map<number | undefined, string | undefined>} digests of the unreleased messages, by packet identifier
+ * @property {Set<number | undefined>} unclaimed the inherited ones that the device has yet to send again
+ * @property {boolean} hasMovedOn whether the device has gone on without sending those
+ * @property {Set<number | undefined>} [used] the numbers that it has used, while the store may have others that it has forgotten
  * @property {string} origin names the cluster's tables, and changes with a restore
- * @property {Set<Promise<unknown>>} steps the hooks and calls of the store that its messages are waiting for
+ * @property {Set<Promise<unknown>>} hooks those that its messages are waiting for
+ * @property {Set<Promise<unknown>>} calls those of the store that its messages are waiting for
+ * @property {boolean} isClosed whether it is too late for a hook to let a message through
  */
 
-/** A hook or a store that hangs must not keep a client ID taken. */
-const PATIENCE_MS = 2000;
+/** A hook that hangs must not keep a client ID taken. */
+const HOOK_PATIENCE_MS = 2000;
+
+/** As in the Java class Receipts, which gives the reason. */
+const REPEATS_WITHIN_MS = 3000;
 
 /** @param {Packet} packet */
 const digestOf = ({ topic = "", payload = "" }) =>
@@ -21,16 +31,32 @@ const digestOf = ({ topic = "", payload = "" }) =>
  * connection gets the receipts of the unreleased messages from Twinlog, and hands them back as it closes.
  */
 export class CarriedReceipts {
+  #get;
+  #delete;
+  #redis;
   /** @type {WeakMap<Owner, Book>} */
   #books = new WeakMap();
   /** @type {WeakMap<Packet, string>} */
   #digests = new WeakMap();
 
-  /** @param {Persistence} store */
-  constructor(store) {
+  /** @param {Broker} broker */
+  constructor(broker) {
+    const store = broker.persistence;
+    const redis = (this.#redis = connectionOf(store));
     const [get, put] = [store.incomingGetPacket.bind(store), store.incomingStorePacket.bind(store)];
+    const remove = store.incomingDelPacket.bind(store);
+    this.#get = get;
+    this.#delete = remove;
+    /** No store lists a session's numbers, and a broker that is killed hands none back. @type {(command: string, client: Owner, packet: Packet) => void} */
+    const list = (command, client, { messageId = 0 }) => {
+      if (redis && this.#books.has(client) && Object.keys(client.subscriptions ?? {}).length === 0)
+        redis.call(command, numbersOf(client.id), messageId).catch(() => {});
+    };
+    store.incomingDelPacket = (client, packet) => remove(client, packet).finally(() => list("srem", client, packet));
     store.incomingGetPacket = (client, packet) => {
       const book = this.#books.get(client);
+      book?.unclaimed.delete(packet.messageId);
+      book?.used?.add(packet.messageId);
       if (packet.cmd === "pubrel") book?.digests.delete(packet.messageId);
       if (!book || !this.#digests.has(packet)) return get(client, packet);
       const digest = this.#digests.get(packet);
@@ -45,18 +71,27 @@ export class CarriedReceipts {
         await store.incomingDelPacket(client, packet);
         throw new Error("no such packet");
       });
-      return isOpen ? track(book, repeated) : this.#accept(book, packet, repeated);
+      // Whatever had the number is over, even if this message is never stored.
+      repeated.catch(() => book.digests.delete(packet.messageId));
+      return this.#accept(book, packet, repeated);
     };
     // Aedes publishes whatever it has stored. A store keeps only Aedes's fields, and has no use for `clientId` here.
     store.incomingStorePacket = (client, packet) => {
       const book = this.#books.get(client);
-      if (!book) return put(client, packet);
+      if (!book || !this.#digests.has(packet)) return put(client, packet);
+      list("sadd", client, packet);
       return this.#accept(
         book,
         packet,
         put(client, { ...packet, clientId: `${this.#digests.get(packet)} ${book.origin}` }),
       );
     };
+    broker.on("connackSent", ({ sessionPresent }, client) => {
+      const book = this.#books.get(client);
+      if (!book) return;
+      if (!sessionPresent && (redis || book.unclaimed.size > 0)) book.used = new Set();
+      if (book.used || book.unclaimed.size > 0) this.#watchForRepeats(client, book);
+    });
   }
 
   /**
@@ -67,34 +102,96 @@ export class CarriedReceipts {
   inherit(client, receipts, origin) {
     const pairs = receipts ? receipts.split(",").map((receipt) => receipt.split(":")) : [];
     const digests = new Map(pairs.map(([number, digest]) => [Number(number), digest]));
-    this.#books.set(client, { digests, origin, steps: new Set() });
+    this.#books.set(client, {
+      digests,
+      unclaimed: new Set(digests.keys()),
+      hasMovedOn: false,
+      origin,
+      hooks: new Set(),
+      calls: new Set(),
+      isClosed: false,
+    });
   }
 
   /**
    * Call it before a hook can change the message.
    * @param {Owner | null} client
    * @param {Packet} packet
-   * @returns {(() => void) | undefined} is to be called once the hooks have answered
+   * @returns {(() => boolean) | undefined} is to be called once the hooks have answered, and says whether that was in time
    */
   notePublish(client, packet) {
     const book = packet.qos === 2 && packet.messageId && client && this.#books.get(client);
     if (!book) return undefined;
     this.#digests.set(packet, digestOf(packet));
-    let onAnswer;
-    track(book, new Promise((resolve) => (onAnswer = resolve)));
-    return onAnswer;
+    let onAnswer = () => {};
+    track(book.hooks, new Promise((resolve) => (onAnswer = () => resolve(true))));
+    return () => {
+      onAnswer();
+      return !book.isClosed;
+    };
   }
 
   /**
-   * Waits until Aedes has finished with the messages of a client that has closed.
+   * Waits until Aedes has finished with the messages of a client that has closed. A call of the store is awaited however long it
+   * takes, since Aedes publishes the message whenever that succeeds.
    * @param {Owner} client
    * @returns {Promise<string | undefined>} its open receipts, unless it never got any from the agent
    */
   async handBack(client) {
     const book = this.#books.get(client);
     if (!book) return undefined;
-    if (book.steps.size > 0) await Promise.race([finish(book.steps), sleep(PATIENCE_MS, undefined, { ref: false })]);
+    if (book.hooks.size > 0)
+      await Promise.race([finish(book.hooks), sleep(HOOK_PATIENCE_MS, undefined, { ref: false })]);
+    book.isClosed = true;
+    await finish(book.calls);
+    if (book.hasMovedOn) book.unclaimed.forEach((number) => book.digests.delete(number));
     return [...book.digests].map(([number, digest]) => `${number}:${digest}`).join(",");
+  }
+
+  /** Call it when a session has ended. @param {string} id */
+  async forget(id) {
+    await this.#redis?.call("del", numbersOf(id));
+  }
+
+  /**
+   * @param {Owner} client has just had its CONNACK
+   * @param {Book} book
+   */
+  #watchForRepeats(client, book) {
+    let repeatedAt = performance.now();
+    let mustClear = !!book.used;
+    // Aedes has yet to ask the store about the packet, so its number is still unclaimed.
+    /** @type {any} */ (client)._parser.prependListener("packet", (/** @type {Packet} */ { cmd, dup, messageId }) => {
+      if (cmd === "publish" ? dup : cmd === "pubrel" && book.unclaimed.has(messageId)) repeatedAt = performance.now();
+      book.hasMovedOn = performance.now() - repeatedAt >= REPEATS_WITHIN_MS;
+      if (!book.hasMovedOn || !mustClear) return;
+      mustClear = false;
+      track(book.calls, this.#clearForgotten(client, book));
+    });
+  }
+
+  /**
+   * Aedes says that there is no session whenever there is no subscription, and keeps the numbers all the same. This moves those that
+   * the device has not used since from the store to the book, where they end with the connection.
+   * @param {Owner} client
+   * @param {Book} book
+   */
+  async #clearForgotten(client, book) {
+    try {
+      const listed = /** @type {string[]} */ ((await this.#redis?.call("smembers", numbersOf(client.id))) ?? []);
+      for (const messageId of new Set([...book.unclaimed, ...listed.map(Number)])) {
+        const stored = await this.#get(client, { cmd: "publish", messageId }).catch(() => undefined);
+        if (book.used?.has(messageId)) continue;
+        if (stored && !book.digests.has(messageId)) {
+          book.digests.set(messageId, stored.clientId?.split(" ")[0] ?? digestOf(stored));
+          book.unclaimed.add(messageId);
+        }
+        const unlisted = this.#redis?.call("srem", numbersOf(client.id), Number(messageId));
+        await Promise.all([unlisted, stored && this.#delete(client, { messageId })]);
+      }
+    } finally {
+      book.used = undefined;
+    }
   }
 
   /**
@@ -105,17 +202,16 @@ export class CarriedReceipts {
    */
   #accept(book, packet, stored) {
     const note = () => book.digests.set(packet.messageId, this.#digests.get(packet));
-    track(book, stored.then(note));
+    track(book.calls, stored.then(note));
     return stored;
   }
 }
 
-/** @type {<T>(book: Book, step: Promise<T>) => Promise<T>} */
-function track({ steps }, step) {
+/** @type {(steps: Set<Promise<unknown>>, step: Promise<unknown>) => void} */
+function track(steps, step) {
   const forget = () => steps.delete(step);
   steps.add(step);
   step.then(forget, forget);
-  return step;
 }
 
 /** A step begins the next in a microtask. @param {Set<Promise<unknown>>} steps */

@@ -47,6 +47,10 @@ export function useTwinlog(broker, options) {
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   const { rights } = admissions;
   hideStamps(/** @type {Broker} */ (broker).persistence);
+  const close = broker.close.bind(broker);
+  /** @type {Promise<void> | undefined} */
+  let stopping;
+  broker.close = (done) => void (stopping ??= admissions.stop()).then(() => close(done));
   broker.on("closed", () => agent.close());
   broker.on("keepaliveTimeout", (client) => admissions.noteEnd(client, "keep_alive"));
 
@@ -75,7 +79,7 @@ export function useTwinlog(broker, options) {
     const isLeftBehind = "brokerId" in packet && packet !== /** @type {any} */ (client)?.will;
     const onAnswer = admissions.sessions.receipts.notePublish(client, packet);
     authorizePublish.call(broker, client, packet, (error) => {
-      onAnswer?.();
+      if (onAnswer?.() === false) return done(new Error("the client has left, and will repeat its message"));
       if (error) return done(error);
       if (BETWEEN_BROKERS.test(packet.topic))
         return done(new Error("a client may not publish to the brokers' own topics"));

@@ -25,7 +25,11 @@ if (!socket) fail("--socket is missing");
 if (!/^\d+$/.test(port) || Number(port) > 65535) fail("--port must be from 0 to 65535");
 
 const broker = await Aedes.createBroker();
+/** @type {import("node:events").EventEmitter} */ (broker).on("undelivered", ({ topic, payload }, client) =>
+  console.log(JSON.stringify({ undelivered: client, topic, payloadBase64: Buffer.from(payload).toString("base64") })),
+);
 useTwinlog(broker, { socket });
+for (const signal of ["SIGTERM", "SIGINT"]) process.once(signal, () => broker.close(() => process.exit()));
 createServer({ noDelay: true }, (connection) => broker.handle(connection))
   .on("error", (error) => fail(error.message))
   .listen({ port: Number(port), host, backlog: 4096 }, () => console.log(`Aedes is listening on ${host}:${port}`));

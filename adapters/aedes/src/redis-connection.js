@@ -15,6 +15,12 @@ export const ownerOf = (subscriptions) => decodeURIComponent(subscriptions.slice
 /** @param {string} id */
 export const queueOf = (id) => `outgoing:${encodeURIComponent(id)}`;
 
+/** The adapter's own key, for the open numbers of QoS 2 of a session without subscriptions. @param {string} id */
+export const numbersOf = (id) => `incoming-numbers:${encodeURIComponent(id)}`;
+
+/** Another, for a session's messages that have been sent with QoS 2. @param {string} id */
+export const sentOf = (id) => `outgoing-sent:${encodeURIComponent(id)}`;
+
 /**
  * That store keeps its connection private. So this watches which one it sends a read to.
  * @param {Persistence} store

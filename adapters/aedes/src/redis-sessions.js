@@ -1,9 +1,10 @@
 import { randomUUID } from "node:crypto";
+import { Readable } from "node:stream";
 import { CLIENTS, connectionOf, ownerOf, queueOf, subscriptionsOf } from "./redis-connection.js";
 import { keyOf } from "./queues.js";
 import { RedisWrites } from "./redis-writes.js";
 import { replaced, stampsIn } from "./sessions.js";
-import { BACKLOG, STAMP } from "./stored-topics.js";
+import { BACKLOG, RESERVED_ID, STAMP } from "./stored-topics.js";
 import { SubscriptionNews } from "./subscription-news.js";
 
 /**
@@ -11,6 +12,9 @@ import { SubscriptionNews } from "./subscription-news.js";
  * @import { Command, Condition, Redis } from "./redis-writes.js"
  * @import { Packet, Persistence, Recipient } from "./sessions.js"
  */
+
+/** The store reads a queue's messages one after another, so a long one is read in this many parts at once. */
+const PARTS_OF_A_QUEUE = 64;
 
 /** What a queue has for a message. @param {Packet} message */
 const messageOf = (message) => `packet:${keyOf(message)}`;
@@ -31,6 +35,9 @@ function putTopic(id, topic) {
  */
 export class RedisSessions {
   #redis;
+  #store;
+  /** The parts that are being read, by the keys of the queues that they pass for. @type {Map<string, string[]>} */
+  #parts = new Map();
   #writes;
   #news;
   /** The stamp of the session that each list of filters is to be removed from. @type {WeakMap<string[], string>} */
@@ -50,10 +57,22 @@ export class RedisSessions {
    */
   constructor(redis, broker) {
     this.#redis = redis;
+    this.#store = broker.persistence;
     this.#writes = new RedisWrites(redis);
     this.#news = new SubscriptionNews(broker);
     this.#guardQueues(broker.persistence);
     this.#guardSubscriptions();
+    const list = redis.lrange.bind(redis);
+    redis.lrange = async (key, ...range) => this.#parts.get(key) ?? list(key, ...range);
+    // The store awaits some of these calls, and not others. Node would end the process if one of those failed.
+    for (const name of /** @type {const} */ (["lrem", "rpush"])) {
+      const send = /** @type {(...words: unknown[]) => Promise<unknown>} */ (redis[name].bind(redis));
+      redis[name] = (/** @type {unknown[]} */ ...words) => {
+        const answer = send(...words);
+        answer.catch(() => {});
+        return answer;
+      };
+    }
     broker.on("closed", () => this.#writes.close());
   }
 
@@ -196,13 +215,31 @@ export class RedisSessions {
   }
 
   /**
+   * The store shows only the beginning of a queue.
+   * @param {string} id
+   * @returns {Promise<Packet[]>}
+   */
+  async wholeQueue(id) {
+    const items = /** @type {string[]} */ (await this.#redis.call("lrange", queueOf(id), 0, -1));
+    const size = Math.ceil(items.length / PARTS_OF_A_QUEUE);
+    const reads = [];
+    for (let first = 0; first < items.length; first += size) {
+      const part = { id: `${RESERVED_ID}/${randomUUID()}` };
+      this.#parts.set(queueOf(part.id), items.slice(first, first + size));
+      const read = Readable.from(this.#store.outgoingStream(part)).toArray();
+      reads.push(read.finally(() => this.#parts.delete(queueOf(part.id))));
+    }
+    return (await Promise.all(reads)).flat();
+  }
+
+  /**
    * @param {string} id
    * @param {string} stamp
-   * @param {Packet[]} messages
+   * @param {Packet[]} messages in their order, with each copy. Redis then finds each at once
    */
   async unqueue(id, stamp, messages) {
     const items = messages.map((each) => (each.cmd === "pubrel" ? `${queueOf(id)}:${keyOf(each)}` : messageOf(each)));
-    await Promise.all(items.map((item) => this.#writeQueueIf(id, hasStamp(id, stamp), ["lrem", queueOf(id), 0, item])));
+    await Promise.all(items.map((item) => this.#writeQueueIf(id, hasStamp(id, stamp), ["lrem", queueOf(id), 1, item])));
   }
 
   /**

@@ -11,6 +11,8 @@ import { backOffMs } from "./link.js";
  * @property {(name: string, ...words: Word[]) => Promise<unknown>} call
  * @property {(script: string, keys: number, words: Word | Word[]) => Promise<unknown>} eval
  * @property {(key: string, ...items: string[]) => Promise<unknown>} rpush
+ * @property {(key: string, count: number, item: string) => Promise<unknown>} lrem
+ * @property {(key: string, first: number, last: number) => Promise<string[]>} lrange
  * @property {(key: string, fields: Record<string, Buffer>, ...rest: unknown[]) => Promise<unknown>} hmsetBuffer
  * @property {(key: string, fields: string[], ...rest: unknown[]) => Promise<unknown>} hdel
  * @property {(commands: Command[]) => { exec(): Promise<[Error | null, unknown][] | null> }} multi

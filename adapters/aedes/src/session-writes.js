@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { Readable } from "node:stream";
 import { changeEach, clearer, isParked, parkingIds, validIds, watchEnqueues } from "./queues.js";
 import { separateReceipts } from "./receipts.js";
 import { RedisSessions } from "./redis-sessions.js";
@@ -158,11 +159,12 @@ export class SessionWrites {
    * Ends a session's subscriptions, and keeps its stamp and its queue.
    * @param {string} id
    * @param {string} judged
+   * @param {boolean} isBack whether its device is. The queue then becomes a backlog even if there is no subscription
    */
-  async retire(id, judged) {
+  async retire(id, judged, isBack = false) {
     const topics = await this.#topicsIfSame(id, judged);
     const ended = topics.filter((topic) => !topic.startsWith(STAMP) && topic !== BACKLOG);
-    if (ended.length === 0) return;
+    if (ended.length === 0 && (!isBack || topics.includes(BACKLOG))) return;
     if (this.#redis) return this.#redis.retire(id, judged, ended);
     await addTopic(this.#store, id, BACKLOG);
     await removeTopics(this.#store, id, ended);
@@ -176,7 +178,7 @@ export class SessionWrites {
    * @param {string} stamp
    */
   async beginAnew(client, judged, stamp) {
-    await this.retire(client.id, judged);
+    await this.retire(client.id, judged, true);
     await this.#store.cleanIncoming?.({ id: client.id });
     await this.restamp(client.id, judged, stamp);
     this.keepStamped(client, stamp);
@@ -188,6 +190,14 @@ export class SessionWrites {
    */
   forgetBacklog(id, stamp) {
     return this.#redis ? this.#redis.forgetBacklog(id, stamp) : removeTopics(this.#store, id, [BACKLOG]);
+  }
+
+  /**
+   * @param {string} id
+   * @returns {Promise<Packet[]>}
+   */
+  wholeQueue(id) {
+    return this.#redis ? this.#redis.wholeQueue(id) : Readable.from(this.#store.outgoingStream({ id })).toArray();
   }
 
   /**

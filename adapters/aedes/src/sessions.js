@@ -18,7 +18,7 @@ import { addTopic, BACKLOG, FIRST_STAMP, RESERVED_ID, STAMP, topicsOf } from "./
 
 /**
  * What the adapter uses of Aedes's store of sessions.
- * @typedef {{ id: string, withStamp?: boolean, subscriptions?: Record<string, unknown> }} Owner
+ * @typedef {{ id: string, withStamp?: boolean, closed?: boolean, subscriptions?: Record<string, unknown> }} Owner
  * @typedef {{ clientId: string, topic?: string }} Recipient with the filter that a message has matched, if any
  * @typedef {object} Persistence
  * @property {(client: Owner, subscriptions: { topic: string, qos: number }[]) => Promise<void>} addSubscriptions

@@ -43,7 +43,7 @@ export class StoredSessions {
     this.older = new OlderSessions(this.#store, agent, options, this.#clients, (id, stamp) =>
       this.#stampOlder(id, stamp),
     );
-    this.receipts = new CarriedReceipts(this.#store);
+    this.receipts = new CarriedReceipts(broker);
   }
 
   /**
@@ -97,6 +97,7 @@ export class StoredSessions {
     await this.#closeAll(id);
     requireStillWanted();
     if (isEnded) await writes.discard(id, stamp, requireStillWanted);
+    if (isEnded || (client.clean && stamp)) await Promise.all([this.#backlogs.forget(id), this.receipts.forget(id)]);
     if (!client.clean) {
       requireStillWanted();
       this.#clients.add(id);

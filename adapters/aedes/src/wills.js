@@ -42,6 +42,10 @@ export class Wills {
     this.#broker = broker;
     this.#agent = agent;
     this.#timeoutMs = timeoutMs;
+    const store = broker.persistence;
+    const remove = store.delWill.bind(store);
+    // Aedes leaves this failure unhandled in a CONNECT, which ends the process. It stores the next will all the same.
+    store.delWill = (owner, ...rest) => remove(owner, ...rest).catch(() => undefined);
     broker.on("publish", (packet) => {
       const payload = this.#allowed.get(packet);
       if (payload)
