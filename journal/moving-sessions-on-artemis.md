@@ -31,8 +31,7 @@ News of a move can be minutes late. The first design called all news late for 10
 ## Stamps
 
 Artemis has no place for a stamp inside a session. One beside it could pass to a session that replaced its own while the broker ran without the plugin. Queues are numbered from one sequence, so the plugin records where its run ends,
-and a session with no older queue loses its stamp. In case of a crash, it keeps that record 2^23 to 2^24 IDs ahead, since Artemis then skips to its next batch of 2^31.
-That misses a replaced session only if the crash came within 2^24 IDs of a batch's end, after two billion messages in one run.
+and a session with no older queue loses its stamp. In case of a crash, that record is the end of the present batch of 2^31 IDs, to which Artemis then skips. [A fixed distance ahead](bugs/a-replaced-session-keeps-its-stamp.md) was wrong near that end.
 A run with real plugins of both releases showed that this also took the stamps which 0.7.0 had given after a rollback, so a stamp that is newer than the record stays.
 
 A wrong guess: Artemis also stores the subscriptions of clean sessions, so a crash seemed to leave sessions with no owner that would lock their devices out. Code to recognize them was written,

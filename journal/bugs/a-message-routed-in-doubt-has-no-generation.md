@@ -1,6 +1,6 @@
 # A message that is routed just after a new consumer could reach a successor
 
-**Fixed, up to a limit that no fix can pass.** It is what [the marks of generations](a-bridge-keeps-a-deleted-backlog.md) left.
+**Partly fixed.** It is what [the marks of generations](a-bridge-keeps-a-deleted-backlog.md) left.
 
 **How it showed.** In an Artemis cluster, a durable subscription got a consumer or a copy. Before a broker had read the subscription's row again, it routed a message, which then waited in a bridge while the subscription was deleted and made again.
 The new one got it. None was lost.
@@ -22,7 +22,7 @@ The new one got it. None was lost.
 
 **Cost.** A write to the journal for each read that a message has waited for, and 16 more bytes in such a message. A clustered broker with a shared subscription reads the cluster's time once a second. The table of queues has one more column.
 
-**The limit, and why no fix exists.** Let the sender and the consumer's broker both be cut off from Twinlog. A consumer comes, the sender routes a message to it, and the consumer leaves. Elsewhere, the subscription is deleted and declared again.
+**What is left.** [A refusal would end it](../no-fix-arguments-artemis.md), and nothing less can. Let the sender and the consumer's broker both be cut off from Twinlog. A consumer comes, the sender routes a message to it, and the consumer leaves. Elsewhere, the subscription is deleted and declared again.
 In one run that comes just after the message, which the successor must then not get. In another it comes just before the consumer, which is then the successor's, and the message must be delivered.
 No broker sends or hears anything in one run that it does not in the other. Only clocks differ, and if the two times lie within the error of the sender's bound, the second run with a slower clock gives the same readings as the first.
 So any rule errs in one of them, and ours delivers. Refusing the consumer or the message instead would stop queues in every outage of Twinlog, and refusing the successor would let one dead broker block a name for good.
@@ -30,4 +30,4 @@ So any rule errs in one of them, and ours delivers. Refusing the consumer or the
 The error is 0.2 s, a tenth of the time for which the sender has been cut off, and any time for which the cluster's clock has stood still since. A sender that has started and not yet reached Twinlog has no bound.
 Within that, the message is kept out only if the sender reads the row before the successor is declared and before the message leaves.
 
-**Tests.** In `ClusteredQueuesTest`: `norWhatWasRoutedJustAsANewConsumerWasHeardOf`, `norWhatWasRoutedBetweenNewsOfAConsumerAndTheNextRead`, `aSuccessorGetsNothingFromABrokerThatMadeNoReadBeforeIt` and `aSuccessorGetsWhatWasRoutedForItInDoubt`. `ClusterTimeTest` has the clocks.
+**Tests.** In `ClusteredQueuesTest`: `norWhatWasRoutedJustAsANewConsumerWasHeardOf`, `norWhatWasRoutedBetweenNewsOfAConsumerAndTheNextRead`, `aSuccessorGetsNothingFromABrokerThatMadeNoReadBeforeIt` and `aSuccessorGetsWhatWasRoutedForItInDoubt`. `ClusterTimeTest` has the clocks. `norFromOneThatHasBeenCutOffForHours` is expected to fail.

@@ -6,9 +6,9 @@
 
 **Fix.** The owned session that began last decides, in any order of lists. Its user passed the row's check, so the claim before it had ended.
 
-**Cost.** None.
+That left a former user that connects before the later session's broker has listed. It was admitted, and kept a claim. We had argued that no fix exists, but [a wait is one](../no-fix-arguments-artemis.md).
+Until a device has connected since the restore, its admission asks each broker that had listed its sessions and has yet to do so again. Artemis now answers such questions too.
 
-**What no fix can do.** A former user that connects before the later session's broker has listed is admitted, and keeps a claim. The row then looks like that of any rightful device, and refusing those would stop the fleet for one broker that is down.
-The former session may have been ended, or given to a user with a pattern, and its stamp does not say which. So it is kept, and its broker refuses the ID to a new user that has no pattern.
+**Cost.** While such a broker is down, devices with no pattern for their ID are refused, until it is back or `twinlog sessions stop-waiting` accepts the risk. Before, only IDs with no known owner were. A broker that has never listed is not asked, since no answer could come.
 
-**Test.** `SessionRuleTest.andItsUserHasTheIdWhicheverBrokerListsFirst`, `butNotOneThatWasOnlyStampedLast`.
+**Tests.** `SessionRuleTest.andItsUserHasTheIdWhicheverBrokerListsFirst` and `butNotOneThatWasOnlyStampedLast`; `SessionsTest.norDoesAFormerOwnerGetItsIdBackFromALaterOne`.

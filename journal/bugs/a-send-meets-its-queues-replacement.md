@@ -1,11 +1,15 @@
 # A send that meets the end of a queue's copy is refused
 
-**Open.** Found by a review of the manual.
+**Partly fixed.** Found by a review of the manual.
 
 **How it shows.** A send fails just as its broker deletes or replaces an unused copy of a shared queue. The client gets an error, and may send again.
 
 **Cause.** Artemis chooses a message's queues before a plugin sees them. The choice may have the old queue, or neither the old nor the new, so the plugin refuses the message rather than lose it.
 
-**Why it is open.** A second choice would run the address's diverts twice. A replacement could instead wait until no send to its address is under way, and hold new ones back meanwhile. That was not built.
+**Fix.** A replacement waits for the sends to its address that are under way, and holds new ones back (`Replacements`). A send whose choice has the successor passes. A second choice would have run the address's diverts twice.
 
-**Test.** `SharedQueuesTest.aSendThatMeetsAReplacementGoesToTheNewQueue`, which is expected to fail.
+**Cost.** A read lock for each send on a broker that shares queues.
+
+**What is left.** The wait ends after a second, since no plugin hears of a send that a later one refuses. So a send that stalls for longer can still be refused, as can a message that Artemis itself moves there, and one that meets a queue's deletion.
+
+**Tests.** `ReplacementsTest`, and `SharedQueuesTest.aSendThatMeetsAReplacementGoesToTheNewQueue`. `soDoesOneThatStallsAfterItsQueuesWereChosen` is expected to fail.

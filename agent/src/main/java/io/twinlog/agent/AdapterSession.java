@@ -152,11 +152,12 @@ final class AdapterSession extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void greet(Reply reply) {
         Twinlog db = broker.db();
+        long forcedEpoch = db.forcedEpoch();
         stopWatchingForRestore();
         restoreWatch = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         () -> {
-                            if (!db.equals(broker.db())) {
+                            if (!db.equals(broker.db()) || db.forcedEpoch() != forcedEpoch) {
                                 stopWatchingForRestore();
                                 link.out.write(json -> json.writeStringField("event", "restored"));
                             }

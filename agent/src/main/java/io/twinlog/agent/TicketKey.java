@@ -18,10 +18,12 @@ final class TicketKey {
         this.tables = tables;
     }
 
-    /** Names the tables that the key came from. A restore gives another name. */
+    /** Names the tables that the key came from. A restore or a forced switch of sites gives another name. */
     CompletableFuture<String> origin() {
         Twinlog db = broker.db();
-        return tickets().thenApply(_ -> Long.toHexString(db.clusterId()) + ":" + tables);
+        return tickets()
+                .thenApply(_ -> Long.toHexString(db.clusterId()) + (db.forcedEpoch() == 0 ? "" : "@" + db.forcedEpoch())
+                        + ":" + tables);
     }
 
     CompletableFuture<Tickets> tickets() {

@@ -3,12 +3,16 @@ package io.twinlog.agent;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.Connection;
+import io.twinlog.broker.Denied;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.Resumption;
+import io.twinlog.broker.SessionStores;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
@@ -24,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +112,70 @@ class SiteSwitchTest {
             assertThat(broker.resume(ticket, _ -> {}))
                     .as("the ticket from before the switch")
                     .succeedsWithin(PATIENCE);
+        }
+    }
+
+    /** Gives the stamp that the broker then has for the ID. */
+    private static String visit(Broker broker, String user, boolean cleanStart, String stamp) {
+        Connection device =
+                broker.connect(new Request("pump", user, PASSWORD, null, true, cleanStart, !cleanStart), _ -> {});
+        try {
+            device.checked().thenCompose(_ -> device.takeId()).join();
+            String given = device.session().judge(stamp, List.of()).newStamp();
+            device.session().record(List.of()).join();
+            return given == null && !cleanStart ? stamp : given;
+        } finally {
+            device.release().join();
+        }
+    }
+
+    private static void list(Broker broker, String stamp) throws InterruptedException {
+        broker.sessionAudit().run(Set.of("pump"), "pump"::equals, _ -> stamp);
+    }
+
+    @Test
+    void afterAForcedSwitchASessionIsStillItsUsers() throws Exception {
+        putUser(east, "bob");
+        try (Broker broker = openBroker()) {
+            String ofAda = visit(broker, "ada", false, null);
+            list(broker, ofAda);
+            putUser(east, "mark");
+            assertThat(Waiting.until(
+                            () -> west.db()
+                                    .staleReads()
+                                    .get("mqtt_users", with("name", "mark"))
+                                    .isPresent(),
+                            PATIENCE))
+                    .isTrue();
+            linked.close();
+            link.handle((_, _) -> true).join();
+            visit(broker, "ada", true, ofAda);
+            broker.sessionAudit().run(Set.of(), _ -> false);
+            String ofBob = visit(broker, "bob", false, null);
+
+            clusters.getFirst().kill();
+            west.promote(true, 0).join();
+            broker.db().put("mqtt_users", user("news"));
+
+            assertThatThrownBy(() -> visit(broker, "ada", false, ofBob)).isInstanceOf(Denied.class);
+            assertThat(new SessionStores(broker.db(), "mqtt").listAsync().join())
+                    .containsEntry("one", false);
+            list(broker, ofBob);
+            assertThat(new SessionStores(broker.db(), "mqtt").listAsync().join())
+                    .containsEntry("one", true);
+            assertThat(visit(broker, "bob", false, ofBob)).isEqualTo(ofBob);
+        }
+    }
+
+    @Test
+    void afterAPlannedOneNoBrokerIsAwaited() throws Exception {
+        try (Broker broker = openBroker()) {
+            list(broker, visit(broker, "ada", false, null));
+            Sites.switchTo(west, east).join();
+            broker.db().put("mqtt_users", user("news"));
+
+            assertThat(new SessionStores(broker.db(), "mqtt").listAsync().join())
+                    .containsEntry("one", true);
         }
     }
 

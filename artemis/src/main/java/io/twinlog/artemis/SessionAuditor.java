@@ -3,7 +3,9 @@ package io.twinlog.artemis;
 import io.twinlog.broker.SessionAudit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
@@ -21,11 +23,18 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, SessionShelf sh
     /** Until it is interrupted. */
     @Override
     public void run() {
+        try {
+            awaitMqtt();
+        } catch (InterruptedException brokerHasStopped) {
+            Thread.currentThread().interrupt();
+            return;
+        }
+        var unused = audit.findWith(clientId -> CompletableFuture.completedFuture(clientId)
+                .thenApply(asked -> Optional.ofNullable(stamps().of(asked))));
         audit.repeat(this::auditOnce);
     }
 
     long auditOnce() throws InterruptedException {
-        awaitMqtt();
         SessionStamps stamps = stamps();
         Map<String, MQTTSessionState> states = StoredSession.whileRunning(
                 server, () -> MQTTStateManager.getInstance(server).getSessionStates());

@@ -44,6 +44,11 @@ record SessionShelf(
                 () -> MQTTStateManager.getInstance(server).getSessionStates().keySet());
     }
 
+    @Override
+    public boolean isStopping() {
+        return StoredSession.isStopping(server);
+    }
+
     /** The row says whether the device of a held will has been elsewhere. A session leaves that will behind, so it is looked for first. */
     @Override
     public boolean needsRecordOf(String clientId) {

@@ -31,11 +31,15 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
     /** Gives what a look at the sessions has seen, unless the broker has begun to stop. Tell Twinlog of no other. */
     static <T> T whileRunning(ActiveMQServer server, Supplier<T> look) {
         T seen = look.get();
-        ActiveMQServer.SERVER_STATE state = server.getState();
-        if (state == ActiveMQServer.SERVER_STATE.STOPPING || state == ActiveMQServer.SERVER_STATE.STOPPED) {
+        if (isStopping(server)) {
             throw new IllegalStateException("a broker that stops forgets its sessions, though its journal keeps them");
         }
         return seen;
+    }
+
+    static boolean isStopping(ActiveMQServer server) {
+        ActiveMQServer.SERVER_STATE state = server.getState();
+        return state == ActiveMQServer.SERVER_STATE.STOPPING || state == ActiveMQServer.SERVER_STATE.STOPPED;
     }
 
     /** Their queued messages go with them. MQTT has no way to tell the client. */

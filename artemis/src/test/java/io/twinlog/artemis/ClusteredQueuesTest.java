@@ -5,7 +5,11 @@ import static io.twinlog.artemis.Fleet.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.artemis.Fleet.Artemis;
+import io.twinlog.broker.ClusterTime;
+import io.twinlog.broker.Queues;
+import io.twinlog.bugs.KnownBug;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -232,27 +236,40 @@ class ClusteredQueuesTest {
 
     @Test
     void aSuccessorGetsNothingFromABrokerThatMadeNoReadBeforeIt() throws Exception {
-        QueueConfiguration subscription = QueueConfiguration.of("app.unread").setAddress("jobs.unread");
+        assertNothingComesFromAnUnreadingBroker("unread", Duration.ZERO);
+    }
+
+    @Test
+    @KnownBug(journal = "a-message-routed-in-doubt-has-no-generation", failsWith = "the successor's first message")
+    void norFromOneThatHasBeenCutOffForHours() throws Exception {
+        assertNothingComesFromAnUnreadingBroker("distant", Duration.ofHours(1));
+    }
+
+    /** @param drift what the sender must allow for in its bound of the cluster's time */
+    private static void assertNothingComesFromAnUnreadingBroker(String word, Duration drift) throws Exception {
+        String name = "app." + word;
+        String topic = "jobs." + word;
+        QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
         ClientSession subscriber = fleet.session(west, "office").start();
         share(subscriber, subscription);
-        send(west, "jobs.unread", "old");
+        send(west, topic, "old");
         awaitChanges(west);
         outgoingQueue().pause();
         long began = System.nanoTime();
-        sendInDoubt("app.unread", "jobs.unread", () -> fleet.stopAndEndOutage(east));
+        sendInDoubt(name, topic, drift, () -> fleet.stopAndEndOutage(east));
         awaitTheAllowanceForDrift(began);
-        Artemis outsider = fleet.startBroker("outside");
-        await(() -> outsider.queuesKnownAs("app.unread") == 1);
+        Artemis outsider = fleet.startBroker("outside-" + word);
+        await(() -> outsider.queuesKnownAs(name) == 1);
         ClientSession operator = fleet.session(outsider, "office");
-        Fleet.delete(operator, "app.unread");
+        Fleet.delete(operator, name);
         patiently(() -> Fleet.declare(operator, subscription));
-        await(() -> west.queuesKnownAs("$twinlog-deleted.app.unread") == 1);
+        await(() -> west.queuesKnownAs("$twinlog-deleted." + name) == 1);
         outsider.server().stop();
         east.server().start();
         await(() -> outgoingQueue().getMessageCount() == 0);
-        send(west, "jobs.unread", "new");
+        send(west, topic, "new");
 
-        assertThat(take(subscriber.createConsumer("app.unread")))
+        assertThat(take(subscriber.createConsumer(name)))
                 .as("the successor's first message")
                 .isEqualTo("new");
     }
@@ -266,6 +283,11 @@ class ClusteredQueuesTest {
 
     /** East hears of a consumer in an outage, and sends it a message. */
     private static void sendInDoubt(String name, String topic, BrokerTask endTheOutage) throws Exception {
+        sendInDoubt(name, topic, Duration.ZERO, endTheOutage);
+    }
+
+    private static void sendInDoubt(String name, String topic, Duration drift, BrokerTask endTheOutage)
+            throws Exception {
         ClientSession sender = fleet.session(east, "office");
         consumeOnWest(name, () -> {
             ClientSession second = fleet.session(west, "office");
@@ -273,11 +295,29 @@ class ClusteredQueuesTest {
             try (second) {
                 second.createConsumer(name);
                 await(() -> consumersBeyond(east, name) == 2);
+                widenEastsBoundBy(drift);
                 send(sender, topic, "before");
             } finally {
                 endTheOutage.run();
             }
         });
+    }
+
+    private static void widenEastsBoundBy(Duration drift) {
+        TwinlogPlugin plugin = (TwinlogPlugin) east.server().getBrokerPlugins().get(0);
+        Store store = (Store)
+                PrivateFields.find(TwinlogPlugin.class, "store", Store.class).getVolatile(plugin);
+        Queues queues = (Queues)
+                PrivateFields.find(SharedQueues.class, "queues", Queues.class).get(store.queues);
+        queues.time()
+                .ifPresent(last -> PrivateFields.find(Queues.class, "time", ClusterTime.class)
+                        .setVolatile(
+                                queues,
+                                new ClusterTime(
+                                        last.cluster(),
+                                        last.millis() + drift.toMillis(),
+                                        last.askedNanos(),
+                                        last.askedMillis())));
     }
 
     @Test

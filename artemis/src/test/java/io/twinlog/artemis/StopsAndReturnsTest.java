@@ -15,6 +15,7 @@ import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Inquiries;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import java.io.IOException;
 import java.util.List;
@@ -107,6 +108,19 @@ class StopsAndReturnsTest extends MovingDevice {
         assertThat(SubscriptionQueues.filtersOf(
                         StoredSession.of(away.server(), id).orElseThrow().state()))
                 .containsExactly(topic);
+    }
+
+    @Test
+    @KnownBug(journal = "a-clean-start-misses-a-scaled-down-queue", failsWith = "the old queue")
+    void aCleanStartEndsTheQueueThatAScaleDownHasBrought() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        scaleDown();
+
+        fleet.device(away, id, "office");
+        assertThat(away.server().locateQueue(id + "." + topic))
+                .as("the old queue")
+                .isNull();
     }
 
     private void useANewPair() throws Exception {

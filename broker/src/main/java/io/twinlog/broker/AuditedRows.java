@@ -60,8 +60,7 @@ record AuditedRows(Broker broker) {
         return stamp == null
                 ? listed.without(broker.name())
                 : SessionStamp.parse(stamp)
-                        .map(found -> listed.afterFinding(
-                                broker.name(), found, broker.db().clusterId()))
+                        .map(found -> listed.afterFinding(broker.name(), found, History.of(broker.db())))
                         .orElseGet(() -> listed.withAll(List.of(broker.name())));
     }
 

@@ -30,6 +30,11 @@ public final class EndedSessions {
     public interface Shelf {
         Set<String> clientIds();
 
+        /** From then on it may fail to say what it has. */
+        default boolean isStopping() {
+            return false;
+        }
+
         /** Whether the ID's row must go on naming this broker. */
         default boolean needsRecordOf(String clientId) {
             return clientIds().contains(clientId);
@@ -133,7 +138,9 @@ public final class EndedSessions {
 
     private void onChange(WatchEvent.Change change) {
         Row row = change.newRow();
-        if (row != null) {
+        if (shelf.isStopping()) {
+            return;
+        } else if (row != null) {
             consider(row.getString("client"), rows().holdersIn(row), change.version());
         } else {
             Optional.ofNullable(change.oldRow()).ifPresent(gone -> shelf.onCurrent(gone.getString("client")));
@@ -159,7 +166,7 @@ public final class EndedSessions {
     }
 
     private SessionRule ruleFor(Holders holders) {
-        return new SessionRule(holders, List.of(broker.name()), broker.db().clusterId());
+        return new SessionRule(holders, List.of(broker.name()), History.of(broker.db()));
     }
 
     private SessionRule.Stored storedFor(String clientId) {

@@ -89,8 +89,13 @@ record Holders(
     }
 
     /** Whether a session began after all that a restored row knows, in the time that its backup lacks. */
-    boolean predates(Moment began, long presentCluster) {
-        return began.cluster() != presentCluster && (begunAt == null || begunAt.isBefore(began, presentCluster));
+    boolean predates(Moment began, History present) {
+        return !present.has(began) && (begunAt == null || begunAt.isBefore(began, present.cluster()));
+    }
+
+    /** Whether its device has connected since the last restore. Until then the ID may have gone to another user, in the time that the backup lacks. */
+    boolean isConfirmedIn(History present) {
+        return present.has(begunAt) || present.has(endedAt());
     }
 
     /** Whether it has this user for the ID's owner, or for the last one. */
@@ -128,16 +133,16 @@ record Holders(
     }
 
     /** With a stamped session that this broker has. A restore may have left the row with no user, and then another may have come. */
-    Holders afterFinding(String broker, SessionStamp session, long presentCluster) {
+    Holders afterFinding(String broker, SessionStamp session, History present) {
         Set<String> own = Set.of(item(broker));
-        boolean counts = !ends(session, List.of(broker), presentCluster);
+        boolean counts = !ends(session, List.of(broker), present.cluster());
         Holders unmarked = counts ? afterDiscarding(List.of(broker)) : this;
         Holders listed = unmarked.has(broker) ? unmarked : unmarked.withAll(List.of(broker));
         // The stamp of a session with no owner has the time of its broker's join, and not that of a connection.
-        boolean isLatest = counts && !session.isOwnerless() && predates(session.began(), presentCluster);
+        boolean isLatest = counts && !session.isOwnerless() && predates(session.began(), present);
         boolean isOwnerNew = user == null
-                ? finding == null || (!session.isOwnerless() && !hasLaterFinding(session, presentCluster))
-                : !session.isOwnerless() && !session.isOf(user) && isForgotten(broker, session.began(), presentCluster);
+                ? finding == null || (!session.isOwnerless() && !hasLaterFinding(session, present.cluster()))
+                : !session.isOwnerless() && !session.isOf(user) && isForgotten(broker, session.began(), present);
         // Nobody else got a stamp while the row's user still had its claim.
         boolean hasChangedHands = isLatest && isOwnerNew;
         return new Holders(
@@ -162,16 +167,13 @@ record Holders(
      * Whether another user's session may have had the ID in the time that a backup lacks. Any other stamp of another user is that of a
      * client which was then refused, or of a former owner.
      */
-    private boolean isForgotten(String broker, Moment began, long presentCluster) {
-        boolean hasGoneOn = begunAt != null && begunAt.cluster() == presentCluster;
-        return hasGoneOn
-                ? began.cluster() != presentCluster && !isHeir && !isStampedOn(broker)
-                : predates(began, presentCluster);
+    private boolean isForgotten(String broker, Moment began, History present) {
+        return present.has(begunAt) ? !present.has(began) && !isHeir && !isStampedOn(broker) : predates(began, present);
     }
 
     /** Whether a session has gone to this user, whoever began it. */
-    boolean hasGoneTo(String asker, SessionStamp session, long presentCluster) {
-        return isHeir && asker.equals(user) && session.began().cluster() == presentCluster;
+    boolean hasGoneTo(String asker, SessionStamp session, History present) {
+        return isHeir && asker.equals(user) && present.has(session.began());
     }
 
     Holders without(String broker) {
@@ -266,10 +268,10 @@ record Holders(
      *
      * @param wasHome whether the device's last connection was to one of them too
      */
-    Holders afterConnecting(List<String> store, boolean wasHome, Moment at) {
+    Holders afterConnecting(List<String> store, boolean wasHome, Moment at, History present) {
         String own = item(store.get(0));
         boolean isAlone = minus(current, Set.of(own)).isEmpty();
-        boolean isMove = !wasHome || (begunAt == null ? !isAlone : begunAt.cluster() != at.cluster());
+        boolean isMove = !wasHome || (begunAt == null ? !isAlone : !present.has(begunAt));
         String now = isAlone && (last == null || !wasHome) ? null : own;
         return new Holders(current, stale, stamped, user, isHeir, finding, isMove ? at : begunAt, cleanStarts, now);
     }

@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -86,8 +87,8 @@ public final class SessionAudit {
     private final AtomicInteger unfinishedScans = new AtomicInteger();
     private final AtomicReference<@Nullable Finder> finder = new AtomicReference<>();
     private volatile boolean lastScanFinished;
-    /** The ID of the cluster in which it last listed everything, or zero. */
-    private volatile long listedIn;
+    /** That in which it last listed everything. */
+    private volatile @Nullable History listedIn;
 
     SessionAudit(Broker broker, String tables) {
         this.broker = broker;
@@ -100,13 +101,15 @@ public final class SessionAudit {
         return forgetting.contains(clientId);
     }
 
-    /** Runs a pass whenever the broker has joined a cluster, and now and then, until the thread is interrupted. */
+    /** Runs a pass whenever the broker has joined a cluster, after a forced switch of sites, and now and then, until the thread is interrupted. */
     public void repeat(Pass pass) {
         try {
             for (long rest = 0, afterFailure = PAUSE_MILLIS; ; ) {
                 CompletableFuture<Attachment> attachment = broker.attachment();
+                long forcedEpoch = broker.db().forcedEpoch();
                 try {
                     attachment.get();
+                    forcedEpoch = broker.db().forcedEpoch();
                     rest = Math.max(SHORTEST_REST_MILLIS, REST_MILLIS_PER_ROW * pass.run());
                     afterFailure = rest;
                 } catch (ExecutionException | RuntimeException failure) {
@@ -117,7 +120,8 @@ public final class SessionAudit {
                         LOG.warn("The records of stored sessions stay as they are for now: {}", failure.toString());
                     }
                 }
-                if (isReplacedWithin(attachment, ThreadLocalRandom.current().nextLong(rest, 2 * rest))) {
+                if (isReplacedWithin(
+                        attachment, forcedEpoch, ThreadLocalRandom.current().nextLong(rest, 2 * rest))) {
                     afterFailure = PAUSE_MILLIS;
                 }
             }
@@ -127,12 +131,14 @@ public final class SessionAudit {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private boolean isReplacedWithin(CompletableFuture<Attachment> attachment, long millis)
+    private boolean isReplacedWithin(CompletableFuture<Attachment> attachment, long forcedEpoch, long millis)
             throws InterruptedException {
-        for (long left = millis; left > 0 && attachment == broker.attachment(); left -= PAUSE_MILLIS) {
+        BooleanSupplier isReplaced = () ->
+                attachment != broker.attachment() || forcedEpoch != broker.db().forcedEpoch();
+        for (long left = millis; left > 0 && !isReplaced.getAsBoolean(); left -= PAUSE_MILLIS) {
             Thread.sleep(Math.min(left, PAUSE_MILLIS));
         }
-        return attachment != broker.attachment();
+        return isReplaced.getAsBoolean();
     }
 
     /**
@@ -303,6 +309,7 @@ public final class SessionAudit {
             Function<String, @Nullable String> stampOf,
             Executor thread) {
         SessionRows rows = rows();
+        long forcedEpoch = rows.db().forcedEpoch();
         Set<String> unlisted = new TreeSet<>(lasting);
         // The scan may take minutes, and clean starts must not pass a broker that has just joined by.
         CompletableFuture<?> announced = lasting.size() <= BATCH
@@ -311,9 +318,14 @@ public final class SessionAudit {
                         .thenCompose(seem -> when(!seem, () -> list(rows, List.of(), false, stampOf, thread)));
         return announced
                 .thenCompose(done -> forget(rows, witness(isPresent, stampOf), unlisted::remove, thread))
-                .thenCompose(kept -> list(rows, List.copyOf(unlisted), true, stampOf, thread)
+                .thenCompose(kept -> list(
+                                rows,
+                                List.copyOf(unlisted),
+                                forcedEpoch == rows.db().forcedEpoch(),
+                                stampOf,
+                                thread)
                         .thenApply(listed -> {
-                            listedIn = rows.db().clusterId();
+                            listedIn = new History(rows.db().clusterId(), forcedEpoch);
                             return kept;
                         }));
     }
@@ -329,7 +341,7 @@ public final class SessionAudit {
                 .toList();
         return rows.db()
                 .runAsync(steps)
-                .thenApply(found -> (listedIn == 0 || listedIn == cluster)
+                .thenApply(found -> (listedIn == null || History.of(rows.db()).equals(listedIn))
                         && sample.stream()
                                         .flatMap(step -> found.row(step).stream())
                                         .filter(row -> rows.holdersIn(row).has(broker.name())
@@ -425,8 +437,7 @@ public final class SessionAudit {
     }
 
     private SessionRule ruleFor(Holders row, Collection<String> sharing) {
-        return new SessionRule(
-                row, Sessions.storeOf(broker.name(), sharing), broker.db().clusterId());
+        return new SessionRule(row, Sessions.storeOf(broker.name(), sharing), History.of(broker.db()));
     }
 
     private SessionRows rows() {

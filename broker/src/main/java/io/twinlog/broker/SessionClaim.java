@@ -43,6 +43,9 @@ public final class SessionClaim {
     private final Request request;
     private final Registration owner;
     private final UnlistedSessions.Known unlisted;
+    /** That of the admission. */
+    private final History present;
+
     final @Nullable String displacedOn;
     private final long receiptWrites;
 
@@ -73,6 +76,7 @@ public final class SessionClaim {
         this.request = request;
         this.owner = admitted.registration();
         this.unlisted = unlisted;
+        this.present = new History(table.clusterId, broker.db().forcedEpoch());
         this.displacedOn =
                 admitted.displaced().map(Owner::broker).map(broker::shared).orElse(null);
         var found = Sessions.rowIn(admitted.result());
@@ -122,7 +126,7 @@ public final class SessionClaim {
      */
     public boolean isFromBeforeARestore() {
         return judged() instanceof SessionRule.Stamped session
-                && session.stamp().began().cluster() != table.clusterId;
+                && !present.has(session.stamp().began());
     }
 
     /**
@@ -179,7 +183,10 @@ public final class SessionClaim {
     /** For a broker that keeps no stamps. What it has yet to discard stays marked, or outdated. */
     CompletableFuture<?> recordUnstamped(Collection<String> discarded) {
         // The rule would change nothing, and most admissions are of this kind.
-        if (!request.keepsSession() && !hasHolders() && unlisted.awaited().isEmpty()) {
+        if (!request.keepsSession()
+                && !hasHolders()
+                && unlisted.awaited().isEmpty()
+                && unlisted.history().equals(present)) {
             return DONE;
         }
         Holders next = decide(Stampless.UNSEEN, List.of()).next();
@@ -275,8 +282,22 @@ public final class SessionClaim {
         Decision decision = rule(sharing).decide(session, asking());
         if (decision.refusal() != null) {
             throw explain(decision.refusal());
+        } else if (!unlisted.history().equals(present)) {
+            throw TwinlogException.of(
+                    ErrorCode.UNAVAILABLE, "the records of sessions have just gone back, and must be read again");
+        } else if (mayHaveChangedHands(sharing)) {
+            throw explain(Refusal.NOT_LISTED_YET);
         }
         return decision;
+    }
+
+    /** Whether another broker may have the session of a later owner than the restored row knows. */
+    private boolean mayHaveChangedHands(Collection<String> sharing) {
+        return !unlisted.behind().isEmpty()
+                && !row.isConfirmedIn(present)
+                && !asking().claimant().isEntitled()
+                && !asking().isHeir()
+                && !Sessions.storeOf(broker.name(), sharing).containsAll(unlisted.behind());
     }
 
     private RuntimeException explain(Refusal refusal) {
@@ -286,7 +307,7 @@ public final class SessionClaim {
             case NOT_LISTED_YET ->
                 TwinlogException.of(
                         ErrorCode.UNAVAILABLE,
-                        "the client ID has no known owner, and these brokers have yet to list their sessions: "
+                        "the client ID has no sure owner, and these brokers have yet to list their sessions: "
                                 + String.join(", ", unlisted.awaited())
                                 + ". To go on without their lists, run: twinlog sessions stop-waiting");
         };
@@ -306,7 +327,7 @@ public final class SessionClaim {
     }
 
     private SessionRule rule(Collection<String> sharing) {
-        return new SessionRule(row, Sessions.storeOf(broker.name(), sharing), table.clusterId);
+        return new SessionRule(row, Sessions.storeOf(broker.name(), sharing), present);
     }
 
     private Asking asking() {

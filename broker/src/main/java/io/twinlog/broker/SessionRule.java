@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row as the table has it
  * @param store the judging broker, and then those that keep their sessions in the same store
- * @param cluster the ID of the present cluster
  */
-record SessionRule(Holders row, List<String> store, long cluster) {
+record SessionRule(Holders row, List<String> store, History present) {
     /** What a broker has stored for the ID. */
     sealed interface Stored {
         /** @param stamp null for no session, and any text that is no stamp for a session that has none */
@@ -90,13 +89,13 @@ record SessionRule(Holders row, List<String> store, long cluster) {
         SessionStamp stamp = session instanceof Stamped stamped ? stamped.stamp : null;
         if (session == Stampless.UNSEEN && store.stream().noneMatch(row::has)) {
             return Fate.CURRENT;
-        } else if (row.ends(stamp, store, cluster)) {
+        } else if (row.ends(stamp, store, present.cluster())) {
             // Brokers go on queueing for a session whose subscriptions and stamp their store has lost.
             return Fate.ENDED;
         }
         return session == Stampless.NOTHING
                         || row.isHome(store)
-                        || (stamp != null && row.predates(stamp.began(), cluster))
+                        || (stamp != null && row.predates(stamp.began(), present))
                 ? Fate.CURRENT
                 : Fate.OUTDATED;
     }
@@ -108,7 +107,7 @@ record SessionRule(Holders row, List<String> store, long cluster) {
     boolean mayHaveUndeliveredMessages() {
         Fate fate = fateOf(Stampless.UNSEEN);
         Moment endedAt = row.endedAt();
-        return fate == Fate.OUTDATED || (fate == Fate.ENDED && endedAt != null && endedAt.cluster() != cluster);
+        return fate == Fate.OUTDATED || (fate == Fate.ENDED && endedAt != null && !present.has(endedAt));
     }
 
     /** For somebody who has no hold on the ID. A session that is newer than the row may have a connection that has yet to record it. */
@@ -117,7 +116,7 @@ record SessionRule(Holders row, List<String> store, long cluster) {
         boolean isSurelyOlder = row.last() != null
                 && row.begunAt() != null
                 && session instanceof Stamped stamped
-                && stamped.stamp.began().isBefore(row.begunAt(), cluster);
+                && stamped.stamp.began().isBefore(row.begunAt(), present.cluster());
         return fate == Fate.OUTDATED && !isSurelyOlder ? Fate.CURRENT : fate;
     }
 
@@ -145,7 +144,7 @@ record SessionRule(Holders row, List<String> store, long cluster) {
                 return null;
             } else if (stamped.stamp.isOwnerless()) {
                 return asking.isHeir ? null : Refusal.OWNER_UNKNOWN;
-            } else if (!wasNeverRecorded(stamped, asking) && !row.hasGoneTo(asking.user(), stamped.stamp, cluster)) {
+            } else if (!wasNeverRecorded(stamped, asking) && !row.hasGoneTo(asking.user(), stamped.stamp, present)) {
                 return Refusal.OF_ANOTHER_USER;
             }
         } else if (fate != Fate.ENDED && session == Stampless.UNSTAMPED) {
@@ -167,14 +166,14 @@ record SessionRule(Holders row, List<String> store, long cluster) {
     private boolean wasNeverRecorded(Stamped session, Asking asking) {
         Moment stampedAt = session.stamp.began();
         Moment begunAt = row.begunAt();
-        if (stampedAt.cluster() != cluster) {
+        if (!present.has(stampedAt)) {
             return false;
         } else if (row.user() == null) {
             return session.isBare;
         }
         return asking.user().equals(row.user())
                 && (session.isBare
-                        || (begunAt != null && begunAt.cluster() == cluster && begunAt.isBefore(stampedAt, cluster)));
+                        || (begunAt != null && present.has(begunAt) && begunAt.isBefore(stampedAt, present.cluster())));
     }
 
     /** The row after the request's clean start, if it is one, and before the broker has discarded anything. */
@@ -196,6 +195,6 @@ record SessionRule(Holders row, List<String> store, long cluster) {
         // Such a request has nothing to do with sessions.
         return !keepsStamps && !asking.keepsSession && !asking.cleanStart
                 ? next
-                : next.afterConnecting(store, row.isHome(store), asking.at);
+                : next.afterConnecting(store, row.isHome(store), asking.at, present);
     }
 }

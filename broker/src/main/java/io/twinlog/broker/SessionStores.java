@@ -11,11 +11,13 @@ import static io.twinlog.protocol.ColumnType.BOOL;
 import static io.twinlog.protocol.ColumnType.INT64;
 import static io.twinlog.protocol.ColumnType.STRING;
 
+import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,6 +38,14 @@ import java.util.function.Predicate;
  */
 public record SessionStores(Twinlog db, String tables) {
     private static final long NO_CLUSTER = 0;
+    /** The key of the row of sessions that names the last forced switch which this table knows of. MQTT allows no such client ID. */
+    private static final String LAST_SWITCH = "\0";
+
+    /**
+     * @param isListed for each broker, whether this history has had a whole list of its sessions
+     * @param behind those that have sent one only before it
+     */
+    record Listing(History history, SortedMap<String, Boolean> isListed, List<String> behind) {}
 
     static TableDefinition definition(String tables) {
         return diskTable(tables + "_stores")
@@ -52,14 +62,53 @@ public record SessionStores(Twinlog db, String tables) {
 
     /** For each broker, whether this cluster has had a whole list of its sessions. */
     public CompletableFuture<SortedMap<String, Boolean>> listAsync() {
-        SortedMap<String, Boolean> all = new TreeMap<>();
-        return Rows.list(
-                        db,
-                        Scan.of(table()),
-                        row -> all.put(
-                                row.getString("broker"),
-                                Rows.has(row, "listedIn") && row.getLong("listedIn") == db.clusterId()))
-                .thenApply(listed -> all);
+        return read().thenApply(Listing::isListed);
+    }
+
+    CompletableFuture<Listing> read() {
+        return rows().thenCompose(rows -> {
+            History present = History.of(db);
+            return (present.forcedEpoch() == 0
+                            ? CompletableFuture.completedFuture(rows)
+                            : noteSwitch(present, rows).thenCompose(noted -> rows()))
+                    .thenApply(current -> listingOf(present, current));
+        });
+    }
+
+    private CompletableFuture<List<Row>> rows() {
+        List<Row> all = new ArrayList<>();
+        return Rows.list(db, Scan.of(table()), all::add).thenApply(listed -> all);
+    }
+
+    private static Listing listingOf(History present, List<Row> rows) {
+        Listing listing = new Listing(present, new TreeMap<>(), new ArrayList<>());
+        for (Row row : rows) {
+            long listedIn = Rows.has(row, "listedIn") ? row.getLong("listedIn") : NO_CLUSTER;
+            listing.isListed.put(row.getString("broker"), listedIn == present.cluster());
+            if (listedIn != present.cluster()
+                    && listedIn != NO_CLUSTER
+                    && !(Rows.has(row, "assumed") && row.getBoolean("assumed"))) {
+                listing.behind.add(row.getString("broker"));
+            }
+        }
+        return listing;
+    }
+
+    /** A switch keeps the cluster's ID. So the first to know of a forced one makes every list look like one from another cluster. */
+    private CompletableFuture<?> noteSwitch(History present, List<Row> brokers) {
+        String sessions = Sessions.tableOf(tables);
+        String began = new Moment(present.cluster(), new Version(present.forcedEpoch(), 0)).toString();
+        Steps steps = new Steps();
+        RowStep known = steps.get(sessions, with("client", LAST_SWITCH));
+        steps.when(not(equal(known.column("begunAt"), value(began))), () -> {
+            steps.put(sessions, with("client", LAST_SWITCH).and("begunAt", began));
+            for (Row broker : brokers) {
+                steps.when(
+                        equal(steps.get(table(), broker.key()).column("listedIn"), value(present.cluster())),
+                        () -> steps.update(table(), broker.key().and("listedIn", ~present.cluster())));
+            }
+        });
+        return db.runAsync(steps);
     }
 
     /** For a broker that keeps a session, and may never list any. */
@@ -91,7 +140,8 @@ public record SessionStores(Twinlog db, String tables) {
                 () -> steps.put(
                         table(),
                         with("broker", broker).and("listedIn", listedIn).and("assumed", isAssumed)));
-        return db.runAsync(steps);
+        // The switch must not undo this.
+        return db.forcedEpoch() == 0 ? db.runAsync(steps) : read().thenCompose(noted -> db.runAsync(steps));
     }
 
     /** One broker's list does for the others that share its store, some of which may be gone. */

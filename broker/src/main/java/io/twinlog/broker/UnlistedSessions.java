@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,9 +22,16 @@ final class UnlistedSessions {
     /**
      * @param listing those in the row of {@link #ANY_CLIENT}
      * @param stores all the brokers that store sessions
-     * @param awaited those that have never listed their sessions in this cluster
+     * @param awaited those that have never listed their sessions in this history
+     * @param behind those among them that did so before it
      */
-    record Known(List<String> listing, Set<String> stores, List<String> awaited, NavigableMap<String, Heir> heirs) {
+    record Known(
+            History history,
+            List<String> listing,
+            Set<String> stores,
+            List<String> awaited,
+            List<String> behind,
+            NavigableMap<String, Heir> heirs) {
         /** They count as holders of every client ID, so that a clean start leaves them a mark. */
         List<String> brokersBesides(String admittingBroker) {
             return listing.isEmpty() && awaited.isEmpty()
@@ -38,9 +44,11 @@ final class UnlistedSessions {
         private Known without(String broker) {
             Predicate<String> isOther = other -> !other.equals(broker);
             return new Known(
+                    history,
                     listing.stream().filter(isOther).toList(),
                     stores,
                     awaited.stream().filter(isOther).toList(),
+                    behind.stream().filter(isOther).toList(),
                     heirs);
         }
 
@@ -52,7 +60,9 @@ final class UnlistedSessions {
     private final String tables;
     private final AtomicLong reads = new AtomicLong();
     private long newestRead;
-    private volatile Known known = new Known(List.of(), Set.of(), List.of(), new TreeMap<>());
+    private volatile Known known =
+            new Known(new History(0, 0), List.of(), Set.of(), List.of(), List.of(), new TreeMap<>());
+    private CompletableFuture<?> readAfterASwitch = CompletableFuture.completedFuture(true);
 
     UnlistedSessions(String tables) {
         this.tables = tables;
@@ -74,7 +84,7 @@ final class UnlistedSessions {
 
     CompletableFuture<?> read(Twinlog db) {
         long number = reads.incrementAndGet();
-        CompletableFuture<SortedMap<String, Boolean>> stores = new SessionStores(db, tables).listAsync();
+        CompletableFuture<SessionStores.Listing> stores = new SessionStores(db, tables).read();
         CompletableFuture<NavigableMap<String, Heir>> heirs = new Heirs(db, tables).listAsync();
         return new SessionRows(db, tables)
                 .read(ANY_CLIENT)
@@ -83,19 +93,35 @@ final class UnlistedSessions {
                         (brokers, all) -> note(
                                 number,
                                 new Known(
+                                        brokers.history(),
                                         listing.brokers(),
-                                        brokers.keySet(),
-                                        SessionStores.unlistedAmong(brokers),
+                                        brokers.isListed().keySet(),
+                                        SessionStores.unlistedAmong(brokers.isListed()),
+                                        brokers.behind(),
                                         all))));
     }
 
     /**
-     * Has the awaited brokers list this one ID at once, unless its row says whose it is.
+     * Has the awaited brokers list this one ID at once, unless its row surely says whose it is.
      *
      * @return what is known for this ID
      */
     CompletableFuture<Known> inquire(Broker broker, Registry registry, String clientId, Claimant asker) {
-        Known before = known;
+        return known.history.equals(History.of(broker.db()))
+                ? inquire(known, broker, registry, clientId, asker)
+                : readOnce(broker.db()).thenCompose(read -> inquire(known, broker, registry, clientId, asker));
+    }
+
+    /** One read serves all the admissions that wait. */
+    private synchronized CompletableFuture<?> readOnce(Twinlog db) {
+        if (readAfterASwitch.isDone()) {
+            readAfterASwitch = read(db);
+        }
+        return readAfterASwitch;
+    }
+
+    private CompletableFuture<Known> inquire(
+            Known before, Broker broker, Registry registry, String clientId, Claimant asker) {
         if (before.awaited.isEmpty()
                 || asker.isEntitled()
                 || before.heirOf(clientId).isFor(clientId, asker.user())) {
@@ -103,10 +129,11 @@ final class UnlistedSessions {
         }
         return new SessionRows(broker.db(), tables).read(clientId).thenCompose(row -> {
             CompletableFuture<Known> after = CompletableFuture.completedFuture(before);
-            if (row.user() != null || row.names(asker.user())) {
+            boolean hasOwner = row.user() != null || row.names(asker.user());
+            if (hasOwner && row.isConfirmedIn(before.history)) {
                 return after;
             }
-            for (String other : before.awaited) {
+            for (String other : hasOwner ? before.behind : before.awaited) {
                 after = after.thenCombine(
                         broker.questions().askForListing(registry.lease(), other, clientId),
                         (sofar, answer) -> answer == Questions.Answer.DONE ? sofar.without(other) : sofar);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionRuleTest {
     private static final long CLUSTER = 2;
+    private static final History PRESENT = new History(CLUSTER, 0);
     private static final long BEFORE_RESTORE = 1;
     private static final List<String> HOME = List.of("home");
     private static final List<String> OTHER = List.of("other");
@@ -63,7 +64,7 @@ class SessionRuleTest {
     private static World connect(World world, List<String> store, Asking asking) {
         char place = store.get(0).charAt(0);
         String stamp = world.stamps.get(place);
-        SessionRule rule = new SessionRule(world.row, store, CLUSTER);
+        SessionRule rule = new SessionRule(world.row, store, PRESENT);
         Decision decision = rule.decide(Stored.of(stamp, false), asking);
         String history = world.history + " " + store.get(0) + (asking.cleanStart() ? "/clean" : "")
                 + (asking.keepsSession() ? "/keep" : "");
@@ -85,7 +86,7 @@ class SessionRuleTest {
     /** The admission has refused it already if the row names another user. */
     private static void checkStranger(World world, List<String> store, Asking asking) {
         String stamp = world.stamps.get(store.get(0).charAt(0));
-        Decision decision = new SessionRule(world.row, store, CLUSTER).decide(Stored.of(stamp, false), asking);
+        Decision decision = new SessionRule(world.row, store, PRESENT).decide(Stored.of(stamp, false), asking);
         require(world.live == null || world.owner.equals(world.row.user()), "the row has no owner", world.history);
         require(
                 stamp == null || decision.refusal() != null || decision.fate() == Fate.ENDED,
@@ -163,7 +164,7 @@ class SessionRuleTest {
     void aSessionThatWasEndedBeforeItGotItsStampStaysEndedAndALaterOneDoesNot() {
         Holders marked = elsewhere(Holders.NONE.withAll(HOME), "ada", true, false, at(CLUSTER, 1));
         SessionStamp stamp = rule(marked).stampAtJoin(at(CLUSTER, 2));
-        Holders listed = marked.afterFinding("home", stamp, CLUSTER);
+        Holders listed = marked.afterFinding("home", stamp, PRESENT);
 
         assertThat(rule(listed).fateOf(Stored.of(stamp.toString(), false))).isEqualTo(Fate.ENDED);
         assertThat(rule(listed).fateOf(Stampless.UNSTAMPED)).isEqualTo(Fate.CURRENT);
@@ -203,10 +204,10 @@ class SessionRuleTest {
         Moment now = at(CLUSTER, 10);
         for (Holders row : List.of(
                 listed, elsewhere(listed, "bob", false, true, now), elsewhere(listed, "bob", true, false, now))) {
-            assertThat(row.afterFinding("home", ofAda, CLUSTER).finding()).isEqualTo(ofAda.owner());
+            assertThat(row.afterFinding("home", ofAda, PRESENT).finding()).isEqualTo(ofAda.owner());
         }
         assertThat(elsewhere(listed, "ada", true, false, now)
-                        .afterFinding("home", ofAda, CLUSTER)
+                        .afterFinding("home", ofAda, PRESENT)
                         .finding())
                 .isNull();
     }
@@ -216,10 +217,10 @@ class SessionRuleTest {
         SessionStamp older = SessionStamp.of(at(BEFORE_RESTORE, 1), "ada");
         SessionStamp newer = SessionStamp.of(at(BEFORE_RESTORE, 2), "ada");
         for (Holders row : List.of(
-                Holders.NONE.afterFinding("home", older, CLUSTER).afterFinding("other", newer, CLUSTER),
-                Holders.NONE.afterFinding("other", newer, CLUSTER).afterFinding("home", older, CLUSTER))) {
+                Holders.NONE.afterFinding("home", older, PRESENT).afterFinding("other", newer, PRESENT),
+                Holders.NONE.afterFinding("other", newer, PRESENT).afterFinding("home", older, PRESENT))) {
             assertThat(rule(row).fateOf(Stored.of(older.toString(), false))).isEqualTo(Fate.OUTDATED);
-            assertThat(new SessionRule(row, OTHER, CLUSTER).fateOf(Stored.of(newer.toString(), false)))
+            assertThat(new SessionRule(row, OTHER, PRESENT).fateOf(Stored.of(newer.toString(), false)))
                     .isEqualTo(Fate.CURRENT);
         }
     }
@@ -233,8 +234,8 @@ class SessionRuleTest {
                 ? Holders.NONE.afterKeeping("home", new Claimant("ada", false), former.began(), true)
                 : Holders.NONE;
         for (Holders row : List.of(
-                backup.afterFinding("home", former, CLUSTER).afterFinding("other", present, CLUSTER),
-                backup.afterFinding("other", present, CLUSTER).afterFinding("home", former, CLUSTER))) {
+                backup.afterFinding("home", former, PRESENT).afterFinding("other", present, PRESENT),
+                backup.afterFinding("other", present, PRESENT).afterFinding("home", former, PRESENT))) {
             assertThat(List.of(row.names("ada"), row.names("bob"))).containsExactly(false, true);
         }
     }
@@ -244,8 +245,8 @@ class SessionRuleTest {
         SessionStamp live = SessionStamp.of(at(BEFORE_RESTORE, 1), "ada");
         SessionStamp atJoin = new SessionStamp(at(BEFORE_RESTORE, 2), SessionStamp.NOBODY);
         for (Holders row : List.of(
-                Holders.NONE.afterFinding("home", live, CLUSTER).afterFinding("other", atJoin, CLUSTER),
-                Holders.NONE.afterFinding("other", atJoin, CLUSTER).afterFinding("home", live, CLUSTER))) {
+                Holders.NONE.afterFinding("home", live, PRESENT).afterFinding("other", atJoin, PRESENT),
+                Holders.NONE.afterFinding("other", atJoin, PRESENT).afterFinding("home", live, PRESENT))) {
             assertThat(rule(row).fateOf(Stored.of(live.toString(), false))).isEqualTo(Fate.CURRENT);
             assertThat(row.names("ada")).isTrue();
         }
@@ -268,7 +269,7 @@ class SessionRuleTest {
         Holders live = elsewhere(Holders.NONE, "ada", false, true, at(CLUSTER, 1));
         SessionStamp found = rule(live).stampAtJoin(at(CLUSTER, 2));
 
-        Holders both = live.afterFinding("home", found, CLUSTER);
+        Holders both = live.afterFinding("home", found, PRESENT);
 
         assertThat(found.isOwnerless()).isTrue();
         assertThat(List.of(both.isHome(OTHER), both.isHome(HOME))).containsExactly(true, false);
@@ -279,7 +280,7 @@ class SessionRuleTest {
         SessionStamp ofBob = SessionStamp.of(at(BEFORE_RESTORE, 1), "bob");
         Holders live = elsewhere(Holders.NONE.withAll(HOME), "ada", true, true, at(CLUSTER, 1));
 
-        Holders both = live.afterFinding("home", ofBob, CLUSTER);
+        Holders both = live.afterFinding("home", ofBob, PRESENT);
 
         assertThat(both.isStaleOn("home")).isFalse();
         assertThat(both.isHome(OTHER)).isTrue();
@@ -292,7 +293,7 @@ class SessionRuleTest {
         Holders row = elsewhere(Holders.NONE, "ada", false, true, at(clusterOfTheRace, 2));
 
         for (int pass = 0; pass < 2; pass++) {
-            row = row.afterFinding("home", neverRecorded, CLUSTER);
+            row = row.afterFinding("home", neverRecorded, PRESENT);
             assertThat(row.names("bob")).isFalse();
         }
     }
@@ -303,12 +304,12 @@ class SessionRuleTest {
         Holders row = Holders.NONE.afterKeeping("home", new Claimant("ada", false), ofAda.began(), true);
         for (Moment visit : List.of(at(BEFORE_RESTORE, 2), at(CLUSTER, 3))) {
             Asking entitled = new Asking(new Claimant("bob", true), false, false, true, visit, List.of(), List.of());
-            row = new SessionRule(row, OTHER, CLUSTER)
+            row = new SessionRule(row, OTHER, PRESENT)
                     .decide(Stampless.NOTHING, entitled)
                     .next();
         }
 
-        assertThat(row.afterFinding("home", ofAda, CLUSTER).names("ada")).isFalse();
+        assertThat(row.afterFinding("home", ofAda, PRESENT).names("ada")).isFalse();
     }
 
     @Test
@@ -316,7 +317,7 @@ class SessionRuleTest {
         Holders backup = elsewhere(Holders.NONE, "ada", false, true, at(BEFORE_RESTORE, 1));
         SessionStamp lacking = SessionStamp.of(at(BEFORE_RESTORE, 2), "ada");
 
-        Holders row = elsewhere(backup, "ada", false, true, at(CLUSTER, 3)).afterFinding("home", lacking, CLUSTER);
+        Holders row = elsewhere(backup, "ada", false, true, at(CLUSTER, 3)).afterFinding("home", lacking, PRESENT);
 
         assertThat(rule(row).fateOf(Stored.of(lacking.toString(), false))).isEqualTo(Fate.OUTDATED);
     }
@@ -338,7 +339,7 @@ class SessionRuleTest {
     /** After a connection to another broker, of a user that the operator has let in. */
     private static Holders elsewhere(Holders row, String user, boolean cleanStart, boolean keepsSession, Moment at) {
         Claimant claimant = new Claimant(user, false);
-        return new SessionRule(row, OTHER, CLUSTER)
+        return new SessionRule(row, OTHER, PRESENT)
                 .decide(
                         Stampless.NOTHING,
                         new Asking(claimant, true, cleanStart, keepsSession, at, List.of(), List.of()))
@@ -346,7 +347,7 @@ class SessionRuleTest {
     }
 
     private static SessionRule rule(Holders row) {
-        return new SessionRule(row, HOME, CLUSTER);
+        return new SessionRule(row, HOME, PRESENT);
     }
 
     private static Asking asking(String user, boolean cleanStart, boolean keepsSession, Moment at) {

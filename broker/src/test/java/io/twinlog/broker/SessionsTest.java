@@ -517,6 +517,27 @@ class SessionsTest {
     }
 
     @Test
+    void norDoesAFormerOwnerGetItsIdBackFromALaterOne() throws Exception {
+        Store east = new Store("east");
+        Store west = new Store("west");
+        east.list();
+        west.visit("ada");
+        // The backup lacks the end of that session, and the one that bob has stored since.
+        long backedUp = db.clusterId() + 1;
+        update("_sessions", with("client", "pump").and("begunAt", new Moment(backedUp, new Version(1, 1)).toString()));
+        east.stamp =
+                SessionStamp.of(new Moment(backedUp, new Version(1, 2)), "bob").toString();
+        asIfRestored("_stores", "broker", "east", "listedIn");
+        Store north = new Store("north");
+
+        assertThatThrownBy(north.connect("ada", false)::join).hasMessageContaining("list their sessions: east");
+
+        east.broker.sessionAudit().findWith(id -> CompletableFuture.completedFuture(Optional.ofNullable(east.stamp)));
+        assertThatThrownBy(north.connect("ada", false)::join).hasMessageContaining(Sessions.OF_ANOTHER_USER);
+        north.connect("bob", false).join();
+    }
+
+    @Test
     void aBrokerThatIsAwaitedIsAskedAboutEachIdThatHasNoKnownOwner() {
         Store east = new Store("east");
         east.broker.sessionAudit().list(List.of(), false);

@@ -331,6 +331,14 @@ public final class Twinlog implements AutoCloseable {
         return calls.client().catalog.siteId();
     }
 
+    /**
+     * The last forced switch of sites began the epochs above this, and may have lost commits of earlier ones. Zero if there was none. It is
+     * as new as the last answer of a lock manager.
+     */
+    public long forcedEpoch() {
+        return calls.client().catalog.forcedEpoch();
+    }
+
     /** An operator's request, such as {@code status}, to one node. The argument and the result are JSON. */
     public String admin(String action, String argument) {
         return calls.await(() -> adminAsync(action, argument));

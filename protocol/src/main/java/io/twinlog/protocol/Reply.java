@@ -34,8 +34,17 @@ public sealed interface Reply {
     /** The node closes the connection after this. */
     record Rejected(ErrorCode code, String message) implements Reply {}
 
-    /** The session is the version at which it was entered in the log, so it differs once it has been lost. */
-    record Attached(long attempt, long registration, Version session, long diskPosition) implements Reply {}
+    /**
+     * The session is the version at which it was entered in the log, so it differs once it has been lost.
+     *
+     * @param forcedEpoch from version 7. The last forced switch of sites began the epochs above it. Zero if there was none
+     */
+    record Attached(long attempt, long registration, Version session, long diskPosition, long forcedEpoch)
+            implements Reply {
+        public Attached(long attempt, long registration, Version session, long diskPosition) {
+            this(attempt, registration, session, diskPosition, 0);
+        }
+    }
 
     /**
      * This node is not, or no longer, the lock manager for this connection. No call that is not {@link Command.Local}

@@ -15,6 +15,7 @@ public final class Catalog {
     private volatile int protocolVersion;
     private volatile long clusterId;
     private volatile long siteId;
+    private volatile long forcedEpoch;
 
     /** @param mostDroppedColumns past this, the tables that were dropped first are forgotten */
     public Catalog(long mostDroppedColumns) {
@@ -79,6 +80,14 @@ public final class Catalog {
 
     public long clusterId() {
         return clusterId;
+    }
+
+    void learnForcedEpoch(long epoch) {
+        forcedEpoch = epoch;
+    }
+
+    public long forcedEpoch() {
+        return forcedEpoch;
     }
 
     public long siteId() {

@@ -190,6 +190,7 @@ final class LeaderSession {
 
     /** Asks again about each call that may have taken effect. The others simply start over. */
     void onAttached(Connection manager, Reply.Attached attached) {
+        catalog.learnForcedEpoch(attached.forcedEpoch());
         forgetFlights();
         shedder.onAttached(timing.recent());
         known = new Request.FirstSent(attached.session(), attached.diskPosition());

@@ -5,6 +5,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.admission.Places;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.commit.Safepoint;
@@ -124,8 +125,13 @@ public final class SessionKeeper {
         client.binding = new SessionBinding(client.id, session, highest);
         client.diskPositionSent = context.disk().lastDiskIndex();
         Version opened = new Version(context.memory().epoch(), session.openedAt());
+        long forcedEpoch = link.protocolVersion() < Wire.RELEASE_0_9_VERSION
+                ? 0
+                : context.disk().site(context.logs().clusterId()).marks().forcedEpoch();
         link.connection()
-                .bind(client.binding, new Reply.Attached(attempt, registration, opened, client.diskPositionSent));
+                .bind(
+                        client.binding,
+                        new Reply.Attached(attempt, registration, opened, client.diskPositionSent, forcedEpoch));
     }
 
     public void unbind(ClientLink link) {

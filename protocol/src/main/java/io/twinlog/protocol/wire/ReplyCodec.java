@@ -20,6 +20,7 @@ public final class ReplyCodec {
     private static final int WELCOME = 1;
     private static final int REJECTED = 2;
     private static final int ATTACHED = 3;
+    private static final int ATTACHED_AFTER_FORCE = 47;
     private static final int DETACHED = 4;
     private static final int SCHEMA_CHANGED = 5;
     private static final int DONE = 6;
@@ -101,9 +102,13 @@ public final class ReplyCodec {
         } else if (reply instanceof Reply.Rejected rejected) {
             out.writeByte(REJECTED).writeByte(rejected.code().ordinal()).writeString(rejected.message());
         } else if (reply instanceof Reply.Attached attached) {
-            out.writeByte(ATTACHED).writeVarLong(attached.attempt()).writeVarLong(attached.registration());
+            out.writeByte(attached.forcedEpoch() == 0 ? ATTACHED : ATTACHED_AFTER_FORCE);
+            out.writeVarLong(attached.attempt()).writeVarLong(attached.registration());
             attached.session().write(out);
             out.writeVarLong(attached.diskPosition());
+            if (attached.forcedEpoch() != 0) {
+                out.writeVarLong(attached.forcedEpoch());
+            }
         } else if (reply instanceof Reply.Detached detached) {
             out.writeByte(DETACHED).writeVarLong(detached.epoch());
             out.writeString(detached.leaderAddress()).writeString(detached.reason());
@@ -173,7 +178,13 @@ public final class ReplyCodec {
                                 ? new Reply.Welcome.Site(in.readLong(), in.readVarLong(), in.readBoolean())
                                 : null);
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
-            case ATTACHED -> new Reply.Attached(in.readVarLong(), in.readVarLong(), Version.read(in), in.readVarLong());
+            case ATTACHED, ATTACHED_AFTER_FORCE ->
+                new Reply.Attached(
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        Version.read(in),
+                        in.readVarLong(),
+                        tag == ATTACHED ? 0 : in.readVarLong());
             case DETACHED -> new Reply.Detached(in.readVarLong(), in.readString(), in.readString());
             case SCHEMA_CHANGED -> new Reply.SchemaChanged(readTables(in, Schema::read));
             case WATCHED_TABLE -> new Reply.WatchedTable(in.readVarLong(), readTables(in, Table::read));

@@ -104,7 +104,7 @@ final class RandomMessages {
         return switch (random.nextInt(10)) {
             case 0 -> new Reply.Welcome(count(), random.nextLong(), text(), some(this::text), text());
             case 1 -> new Reply.Rejected(one(ErrorCode.values()), text());
-            case 2 -> new Reply.Attached(number(), number(), version(), number());
+            case 2 -> new Reply.Attached(number(), number(), version(), number(), number());
             case 3 -> new Reply.Detached(number(), text(), text());
             case 4 ->
                 random.nextBoolean()
