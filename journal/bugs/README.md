@@ -290,7 +290,7 @@ A bug that touches several parts stands under one of them.
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Large rows on a slow disk commit after short timeouts](wide-commits-outlast-short-timeouts.md) | Open |
 | [Memory calls wait behind their client's writes to a hung disk](memory-calls-wait-behind-a-hung-disks-backlog.md) | Partly fixed |
-| [Under overload, a much slower follower falls out](a-much-slower-follower-falls-out.md) | Open |
+| [Under overload, a much slower follower fell out](a-much-slower-follower-falls-out.md) | Fixed |
 | [A client's backlog outlasted the overload](w6-a-backlog-outlasts-the-overload.md) | Fixed |
 | [A client's few cold reads were refused for another's flood](a-cold-read-is-refused-for-anothers-flood.md) | Fixed |
 | [A count with a long filter froze two lock managers](a-long-filter-freezes-the-cluster.md) | Fixed |

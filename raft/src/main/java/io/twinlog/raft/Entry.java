@@ -25,7 +25,7 @@ public record Entry(
         return OVERHEAD_BYTES + (payload == null ? 0 : payload.remaining());
     }
 
-    static long sizeInBytes(List<Entry> entries) {
+    public static long sizeInBytes(List<Entry> entries) {
         long bytes = 0;
         for (Entry entry : entries) {
             bytes += entry.sizeInBytes();

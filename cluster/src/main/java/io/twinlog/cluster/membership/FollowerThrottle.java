@@ -1,25 +1,34 @@
 package io.twinlog.cluster.membership;
 
+import io.twinlog.ports.Coverage;
 import io.twinlog.raft.Progress;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
- * Pauses an overloaded log for followers that are falling behind. Callers that queue anyway would otherwise run the quickest majority flat out, until
- * the others had to copy the tables again. The pauses take at most a third of the time and end with the callers' queue, so a
- * follower that is sick cannot hold the cluster to its pace. See journal/fair-shares.md.
+ * Pauses an overloaded log for followers that are falling behind. Callers that queue anyway would otherwise run the quickest
+ * majority flat out, until the others had to copy the tables again. The pauses end with the callers' queue, and take at most
+ * a third of the time, so a sick follower cannot hold the cluster to its pace. They are longer for the <i>last spare</i>, the
+ * quickest follower that the majority does not need. See journal/bugs/a-much-slower-follower-falls-out.md.
  */
 final class FollowerThrottle {
     private static final long NONE = Long.MAX_VALUE;
+    /** The last spare is waited for if the log, left to itself, would be at most this many times as fast. */
+    private static final int MOST_SLOWDOWN = 4;
 
-    private record Commit(long index, long at) {}
+    /**
+     * @param spareIndex what the last spare had acknowledged
+     * @param pausedNanos all pauses until then
+     */
+    private record Commit(long index, long at, long spareIndex, long pausedNanos) {}
 
     private final Intervals intervals;
     private final Supplier<List<Progress>> followers;
-
-    /** Samples of the commit index. A follower that is behind the oldest is not waited for. */
+    private final IntSupplier neededFollowers;
+    /** Samples of the commit index. Only the last spare is waited for when it is behind the oldest. */
     private final ArrayDeque<Commit> recent = new ArrayDeque<>();
 
     /** The links are busy until this entry has committed, so the pause counts from then. */
@@ -27,10 +36,16 @@ final class FollowerThrottle {
 
     private long runsFrom = Peer.NEVER;
     private long pauseNanos;
+    private long lastRunNanos;
+    private double sparePauses;
+    private long pausedNanos;
+    private long spareIndex;
 
-    FollowerThrottle(Intervals intervals, Supplier<List<Progress>> followers) {
+    /** @param neededFollowers how many make a majority with the leader */
+    FollowerThrottle(Intervals intervals, Supplier<List<Progress>> followers, IntSupplier neededFollowers) {
         this.intervals = intervals;
         this.followers = followers;
+        this.neededFollowers = neededFollowers;
     }
 
     /** When calls may run again; {@code Long.MAX_VALUE} until more has committed. */
@@ -45,42 +60,77 @@ final class FollowerThrottle {
      */
     void onBacklog(long lastIndex, long commitNanos, long now) {
         long runNanos = 2 * intervals.tolerableQueue() + 2 * commitNanos;
-        if (drainsThrough == NONE && now - runsFrom >= runNanos) {
-            runsFrom = now;
-            // The links are idle already during the last commit.
-            pauseNanos = runNanos / 2 - 3 * commitNanos / 2;
-            drainsThrough = isAnyFallingBehind(now) ? lastIndex : NONE;
+        if (drainsThrough != NONE || now - runsFrom < runNanos) {
+            return;
+        }
+        runsFrom = now;
+        List<Long> acknowledged = acknowledged(now);
+        sparePauses = acknowledged.size() > neededFollowers.getAsInt()
+                ? pausesFor(acknowledged.get(neededFollowers.getAsInt()), now)
+                : 0;
+        // The links are idle already during the last commit.
+        pauseNanos = runNanos / 2 - 3 * commitNanos / 2;
+        lastRunNanos = runNanos;
+        if (sparePauses > 0 || acknowledged.stream().anyMatch(index -> isFallingBehind(index, now))) {
+            drainsThrough = lastIndex;
         }
     }
 
-    /** Whether a follower that takes entries lacks old ones, even if it is too far behind to be waited for. */
-    boolean isAnyBehind(long now) {
-        return behind(now).findAny().isPresent();
-    }
-
-    private boolean isAnyFallingBehind(long now) {
-        return behind(now).anyMatch(follower -> follower.acknowledged() >= recent.getFirst().index);
-    }
-
-    private Stream<Progress> behind(long now) {
-        long due = recent.stream()
-                .takeWhile(commit -> now - commit.at >= 2 * intervals.heartbeat())
-                .mapToLong(Commit::index)
-                .max()
-                .orElse(0);
+    /** Of each follower that takes entries, the quickest first. One that is silent or copies gains nothing from a pause. */
+    private List<Long> acknowledged(long now) {
         return followers.get().stream()
                 .filter(follower -> !follower.copying() && now - follower.heardAtNanos() < 2 * intervals.heartbeat())
-                .filter(follower -> follower.acknowledged() < due);
+                .map(Progress::acknowledged)
+                .sorted(Comparator.reverseOrder())
+                .toList();
+    }
+
+    private boolean isFallingBehind(long acknowledged, long now) {
+        return lagNanos(acknowledged, now) >= 2 * intervals.heartbeat() && acknowledged >= recent.getFirst().index;
+    }
+
+    /** Beyond the samples it counts as their age. */
+    private long lagNanos(long acknowledged, long now) {
+        return recent.stream()
+                .filter(commit -> commit.index > acknowledged)
+                .mapToLong(commit -> now - commit.at)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** The pause for the last spare as a multiple of the run, or zero if it gets the usual one. It grows with the lag. */
+    private double pausesFor(long acknowledged, long now) {
+        double pauses = lagNanos(acknowledged, now) / (double) intervals.heartbeat() - 2;
+        return pauses >= 1 && canSpareKeepUp() ? Math.min(pauses, MOST_SLOWDOWN) : 0;
+    }
+
+    /** Pauses for one that falls out anyway would only cost the callers. */
+    private boolean canSpareKeepUp() {
+        Commit first = recent.getFirst();
+        Commit last = recent.getLast();
+        double paused = (last.pausedNanos - first.pausedNanos) / (last.at - first.at + 1.0);
+        return MOST_SLOWDOWN * (last.spareIndex - first.spareIndex) * (1 - paused) >= last.index - first.index;
     }
 
     void onCommitted(long index, long now) {
+        if (recent.isEmpty() || now - recent.getLast().at >= intervals.urgent()) {
+            spareIndex = acknowledged(now).stream()
+                    .skip(neededFollowers.getAsInt())
+                    .findFirst()
+                    .orElse(spareIndex);
+            recent.add(new Commit(index, now, spareIndex, pausedNanos));
+            recent.removeIf(commit -> now - commit.at > intervals.patience());
+        }
         if (index >= drainsThrough) {
             drainsThrough = NONE;
-            runsFrom = now + Math.min(pauseNanos + (now - runsFrom) / 2, intervals.urgent());
-        }
-        if (recent.isEmpty() || now - recent.getLast().at >= intervals.urgent()) {
-            recent.add(new Commit(index, now));
-            recent.removeIf(commit -> now - commit.at > intervals.patience());
+            long drainNanos = now - runsFrom;
+            if (sparePauses > 0) {
+                Coverage.LOG_HELD_FOR_LAST_SPARE.mark();
+                runsFrom = now + Math.min((long) (sparePauses * (lastRunNanos + drainNanos)), intervals.silence());
+            } else {
+                runsFrom = now + Math.min(pauseNanos + drainNanos / 2, intervals.urgent());
+            }
+            pausedNanos += Math.max(0, runsFrom - now);
         }
     }
 }

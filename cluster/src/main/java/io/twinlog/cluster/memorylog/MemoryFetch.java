@@ -1,6 +1,7 @@
 package io.twinlog.cluster.memorylog;
 
 import io.twinlog.cluster.membership.ClusterContext;
+import io.twinlog.cluster.memorylog.SourceTrades.Trade;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.Part;
 import io.twinlog.cluster.messages.PeerMessage.Place;
@@ -11,6 +12,7 @@ import io.twinlog.ports.NodeLog;
 import io.twinlog.raft.Entry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class MemoryFetch {
     private final Supplier<List<String>> sources;
     private final long atLeast;
     private List<StripeFetch> stripes;
+    private @Nullable SourceTrades trades;
     private long sourceTerm;
     private long copyBegunAt;
 
@@ -64,7 +67,7 @@ public final class MemoryFetch {
         Part part = pulled.part();
         StripeFetch stripe = stripes.get(pulled.from().stripe().number() % stripes.size());
         if (pulled.epoch() != tables.epoch()
-                || !pulled.from().sameAs(stripe.place())
+                || !stripe.fits(pulled)
                 || (part != null && part.position().index() < lowestUseful())
                 || leavesLockManager(pulled)) {
             return false;
@@ -74,8 +77,21 @@ public final class MemoryFetch {
         for (boolean first = pulled.from().after() < 0; installPart(first) || applyEntry(); ) {
             first = false;
         }
+        if (part != null && stripes.size() > 1) {
+            trade(pulled.from().stripe().number(), part);
+        }
         divide();
         return true;
+    }
+
+    private void trade(int stripe, Part part) {
+        Objects.requireNonNull(trades).onPart(stripe, part.content().length);
+        Trade trade = trades.next(
+                stripes.stream().map(each -> each.place().cursor() == null).toList());
+        if (trade != null) {
+            Coverage.MEMORY_COPY_TRADED_SOURCES.mark();
+            stripes.get(trade.behind()).tradeSourceWith(stripes.get(trade.ahead()));
+        }
     }
 
     /**
@@ -162,6 +178,7 @@ public final class MemoryFetch {
                             new StripeFetch(context, new Place(place.after(), place.cursor(), new Stripe(n, count))))
                     .toList();
             stripes.getFirst().turnTo(whole.source);
+            trades = new SourceTrades(context.settings.sizes().inFlightBytes());
             Coverage.MEMORY_COPY_STRIPED.mark();
             LOG.debug("The copy goes on in {} stripes", count);
         }

@@ -140,8 +140,7 @@ final class PullStream {
         Pulled pulled = new Pulled(
                 tables.epoch(), place, origin.term(), tables.applied(), origin.lockManager(), path, entries, sent);
         context.send(asker, Lane.BULK, pulled);
-        inFlight.addLast(
-                entries.stream().mapToLong(Entry::sizeInBytes).sum() + (sent == null ? 0 : sent.content().length));
+        inFlight.addLast(pulled.sizeInBytes());
         ended = place.cursor() == null;
         place = pulled.to();
         if (place.cursor() == null && !ended) {

@@ -12,10 +12,16 @@ import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls one stripe from one source at a time. A reply is acknowledged once it is used, which bounds those that wait here. */
+/**
+ * Pulls one stripe from one source at a time. Its replies wait here for the other stripes' entries. They are acknowledged as
+ * they come, so that a quick source is not held to the pace of a slow one, until too many wait.
+ */
 final class StripeFetch {
     /** A replica that was sent on to this many others without an answer probably cannot reach any. */
     private static final int MOST_VAIN_REFERRALS = 3;
+
+    /** The bound on the replies that wait, as a multiple of {@code inFlightBytes}. Half of that may be on its way too. */
+    private static final int MOST_WAITING_IN_FLIGHTS = 2;
 
     private final ClusterContext context;
     private final ArrayDeque<Pulled> waiting = new ArrayDeque<>();
@@ -23,14 +29,19 @@ final class StripeFetch {
     @Nullable
     String source;
 
+    /** The source that it has traded away. After a late reply from that, the new source's would not fit. */
+    private @Nullable String formerSource;
+
     /** What has arrived. */
     private Place place;
 
     /** How many entries of the first reply that waits have been taken. */
     private int entriesTaken;
 
+    private long waitingBytes;
     private long stream;
     private int taken;
+    private int unacknowledged;
     private long askAt;
     private boolean asked;
     /** The node that the last source sent us on to. */
@@ -57,10 +68,19 @@ final class StripeFetch {
         return place.cursor() != null && waiting.isEmpty();
     }
 
+    boolean fits(Pulled pulled) {
+        return pulled.from().sameAs(place)
+                && (formerSource == null
+                        || !formerSource.equals(
+                                context.addressOf(pulled.upstream().getLast())));
+    }
+
     void add(Pulled pulled) {
         vainReferrals = 0;
         referral = null;
         waiting.add(pulled);
+        waitingBytes += pulled.sizeInBytes();
+        unacknowledged++;
         place = pulled.to();
         dropIfUsed(false);
     }
@@ -99,9 +119,7 @@ final class StripeFetch {
         }
         waiting.removeFirst();
         entriesTaken = 0;
-        taken++;
-        asked = false;
-        askAt = context.now();
+        waitingBytes -= first.sizeInBytes();
         if (first.part() == null && first.entries().isEmpty() && !context.settings.replica()) {
             // Its source may have lost its seat, and the other stripes wait for these entries.
             turnTo(null);
@@ -127,30 +145,54 @@ final class StripeFetch {
         turnTo(askInstead);
     }
 
+    void tradeSourceWith(StripeFetch other) {
+        String mine = source;
+        String theirs = other.source;
+        if (mine != null && theirs != null && !mine.equals(theirs)) {
+            turnTo(theirs);
+            formerSource = mine;
+            other.turnTo(mine);
+            other.formerSource = theirs;
+        }
+    }
+
     void turnTo(@Nullable String next) {
         source = next;
+        formerSource = null;
         restart(next == null ? context.intervals.urgent() : 0);
     }
 
     void restart(long pause) {
         stream = context.newId();
         taken = 0;
+        unacknowledged = 0;
         asked = false;
         askAt = context.now() + pause;
+    }
+
+    /** Once it has all of its rows, each pull gets one reply, which may be large. */
+    private boolean hasRoom() {
+        long mostBytes =
+                (long) MOST_WAITING_IN_FLIGHTS * context.settings.sizes().inFlightBytes();
+        return waiting.isEmpty() || (place.cursor() != null && waitingBytes <= mostBytes);
     }
 
     /** Asks if that is due, and returns when it next has work. */
     long poll(Supplier<@Nullable String> chooseSource, long epoch, long atLeast) {
         long now = context.now();
-        if (now < askAt) {
-            return askAt;
-        }
-        if (!waiting.isEmpty() && (source == null || asked || taken == 0)) {
-            // This stripe waits for another, so a new stream would only pile up more.
+        if (!hasRoom()) {
             return Long.MAX_VALUE;
+        }
+        if (unacknowledged > 0) {
+            taken += unacknowledged;
+            unacknowledged = 0;
+            asked = false;
+        } else if (now < askAt) {
+            return askAt;
         }
         if (source == null || asked) {
             source = chooseSource.get();
+            formerSource = null;
             restart(0);
         }
         asked = source != null;

@@ -124,6 +124,10 @@ public sealed interface PeerMessage {
             List<Entry> entries,
             @Nullable Part part)
             implements PeerMessage {
+        public long sizeInBytes() {
+            return Entry.sizeInBytes(entries) + (part == null ? 0 : part.content.length);
+        }
+
         public Place to() {
             if (part != null) {
                 return new Place(part.position.index(), part.next, from.stripe);

@@ -5,7 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Lease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -18,6 +18,7 @@ import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.simulation.world.Uplink.Condition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FlowTest {
     private static final int ROW_BYTES = 5000;
     private static final long LOG_BYTES_PER_SECOND = 1000L * ROW_BYTES;
+    private static final int ROWS = 2000;
     private static final int MOST_OPEN_CALLS = 200;
 
     private final Set<String> deliveries = new HashSet<>();
@@ -40,7 +42,9 @@ class FlowTest {
     private Twinlog db;
     private SimulatedNode leader;
     private List<SimulatedNode> followers;
+    private Sizes sizes = Sizes.DEFAULT.withWindowBytes(16 << 20);
     private int rowBytes = ROW_BYTES;
+    private int firstRow;
     private long calls;
     private int openCalls;
     private int committed;
@@ -125,9 +129,39 @@ class FlowTest {
     }
 
     @Test
-    @KnownBug(journal = "a-much-slower-follower-falls-out", failsWith = "a node to spare")
     void soItDoesIfSomeFollowersHaveHalfOfTheOthersSpeed() {
         expectANodeToSpareUnderOverload(40);
+    }
+
+    /** Of six nodes, five commit. The sixth has a third of their speed, and by itself would leave the window in 6 s. */
+    @ParameterizedTest
+    @ValueSource(strings = {"direct", "auto"})
+    void theLastSpareStaysInTheLogWhileAZoneIsAway(String delivery) {
+        start(Links.DEFAULT.withDelivery(delivery));
+        followers.subList(0, 3).forEach(SimulatedNode::kill);
+        followers.subList(3, 7).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 90 / 100));
+        narrow(followers.getLast(), LOG_BYTES_PER_SECOND * 30 / 100);
+        Lease lease = cluster.await(db.leases().holdAsync(Duration.ofSeconds(1), _ -> {}));
+        run(2 * SECOND);
+        run(8 * SECOND);
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isZero();
+        assertThat(status().mayLoseOne()).as("a node to spare").isTrue();
+        assertThat(committed).as("three quarters of the 2,400 that it can take").isGreaterThan(1800);
+        assertThat(lease.state()).as("a short lease").isEqualTo(Lease.State.HELD);
+        assertThat(cluster.world().trace().count(Coverage.LOG_HELD_FOR_LAST_SPARE))
+                .isPositive();
+    }
+
+    @Test
+    void aLastSpareThatCannotKeepUpAnywayCostsAnOverloadNothing() {
+        start(Links.DEFAULT.withDelivery("direct"));
+        followers.forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 80 / 100));
+        followers.subList(0, 4).forEach(node -> narrow(node, LOG_BYTES_PER_SECOND * 5 / 100));
+        run(4 * SECOND);
+        run(2 * SECOND);
+        assertThat(committed)
+                .as("95 in 100 of the 1,590 that the majority can take")
+                .isGreaterThan(1510);
     }
 
     private void expectANodeToSpareUnderOverload(int slowPercent) {
@@ -250,10 +284,40 @@ class FlowTest {
         assertThat(cluster.verify().flawless()).isTrue();
     }
 
+    /** The slow source alone would need 10 s for its half of the 40 MB, and both together need 4 s for all. */
+    @Test
+    void aCopyGoesAtThePaceOfItsSourcesTogether() {
+        rowBytes = 4 * ROW_BYTES;
+        sizes = new Sizes(
+                16 << 20,
+                64 << 10,
+                1 << 20,
+                sizes.diskLogBytes(),
+                sizes.tableFlushBytes(),
+                sizes.checkpointBytesPerSecond());
+        start(Links.DEFAULT, 4);
+        run(SECOND);
+        rowBytes = 10;
+        firstRow = ROWS;
+        followers.get(0).host().uplink().set(Condition.narrow(8_000_000));
+        followers.get(1).host().uplink().set(Condition.narrow(2_000_000));
+        SimulatedNode joiner = followers.getLast();
+        joiner.kill();
+        joiner.start();
+        int tenths = 0;
+        for (; tenths < 150 && !joiner.ready(); tenths++) {
+            run(SECOND / 10);
+        }
+        assertThat(tenths).as("tenths of a second until it is ready").isLessThan(60);
+        assertThat(cluster.world().trace().count(Coverage.MEMORY_COPY_BEGUN)).isOne();
+        assertThat(cluster.verify().flawless()).isTrue();
+    }
+
     /** Two sources are slow, so the other two have sent all their rows when they lose their seats. They still answer pulls. */
     @Test
     void aCopyEndsThoughTheSourcesOfItsFinishedStripesLoseTheirSeats() {
-        rowBytes = 4 * ROW_BYTES;
+        // A stripe is larger than what a source sends ahead, and too small to be given a quicker source.
+        rowBytes = 3 * ROW_BYTES;
         start(Links.DEFAULT, 6);
         run(SECOND);
         rowBytes = 10;
@@ -291,8 +355,8 @@ class FlowTest {
         run(SECOND);
     }
 
-    private static NodeSettings settings(ClusterSettings node) {
-        return new NodeSettings(node.with(Sizes.DEFAULT.withWindowBytes(16 << 20)), EngineSettings.DEFAULT);
+    private NodeSettings settings(ClusterSettings node) {
+        return new NodeSettings(node.with(sizes), EngineSettings.DEFAULT);
     }
 
     private static void narrow(SimulatedNode node, long bytesPerSecond) {
@@ -327,7 +391,7 @@ class FlowTest {
 
     private void write() {
         Steps steps = new Steps();
-        steps.put("rows", with("id", calls++ % 2000).and("filler", new byte[rowBytes]))
+        steps.put("rows", with("id", firstRow + calls++ % ROWS).and("filler", new byte[rowBytes]))
                 .quiet();
         long begun = cluster.world().now();
         openCalls++;
