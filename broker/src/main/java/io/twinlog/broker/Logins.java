@@ -441,7 +441,8 @@ public final class Logins implements AutoCloseable {
                 }
             });
         }
-        CompletableFuture<Optional<PasswordHash>> check = passwords.find(row.passwords(), login.password);
+        CompletableFuture<Optional<PasswordHash>> check =
+                passwords.find(Objects.requireNonNullElse(row.tenant(), ""), row.passwords(), login.password);
         var unused = check.whenCompleteAsync(
                 (found, error) -> {
                     if (login.listener == null || !account.row.equals(row)) {

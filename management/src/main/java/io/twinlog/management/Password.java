@@ -7,10 +7,10 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.json.Input;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +20,23 @@ public final class Password {
     /** As in MQTT. */
     public static final int MOST_BYTES = 65_535;
 
-    /** Callers choose the rounds, and a node needs its other cores. So each kind has one, and no quick hash waits for a slow one. */
-    private static final Semaphore QUICK_HASHES = new Semaphore(1, true);
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-    private static final Semaphore SLOW_HASHES = new Semaphore(1, true);
+    /** Callers choose the rounds, and a node needs its other cores. So each kind has one, and no quick hash waits for a slow one. */
+    private static final HashTurns QUICK_HASHES = new HashTurns(PATIENCE);
+
+    private static final HashTurns SLOW_HASHES = new HashTurns(PATIENCE);
 
     private static final int QUICK_ROUNDS = 10 * PasswordHash.DEFAULT_ROUNDS;
-    private static final int PATIENCE_SECONDS = 3;
 
+    private final String tenant;
     private final byte[] bytes;
     private final boolean isGenerated;
     private final @Nullable Integer rounds;
 
-    Password(Input arguments) {
+    Password(Scope scope) {
+        tenant = Objects.requireNonNullElse(scope.tenant(), "");
+        Input arguments = scope.arguments();
         Input text = arguments.optional("password");
         Input encoded = arguments.optional("passwordBase64");
         isGenerated = arguments.optional("generate", Input::bool, false);
@@ -96,19 +100,7 @@ public final class Password {
                 .isPresent();
     }
 
-    private static <T> T inTurn(boolean isSlow, Supplier<T> hashing) {
-        Semaphore turns = isSlow ? SLOW_HASHES : QUICK_HASHES;
-        try {
-            if (turns.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-                try {
-                    return hashing.get();
-                } finally {
-                    turns.release();
-                }
-            }
-        } catch (InterruptedException stopping) {
-            Thread.currentThread().interrupt();
-        }
-        throw ErrorCode.OVERLOADED.failure("this node is computing too many hashes");
+    private <T> T inTurn(boolean isSlow, Supplier<T> hashing) {
+        return (isSlow ? SLOW_HASHES : QUICK_HASHES).run(tenant, hashing);
     }
 }

@@ -134,7 +134,7 @@ public final class UserOperations {
     private static Saved add(Scope scope) {
         String name = Names.check(scope.text("name"), "a user's name");
         Profile profile = Profile.in(scope);
-        Password password = new Password(scope.arguments());
+        Password password = new Password(scope);
         Columns user = with("name", name).and("keyHash", password.newHash()).and(profile.columns);
         Columns placed = user.values().containsKey("tenant") || scope.tenant() == null
                 ? user
@@ -219,7 +219,7 @@ public final class UserOperations {
     }
 
     private static Saved setPassword(Scope scope) {
-        Password password = new Password(scope.arguments());
+        Password password = new Password(scope);
         boolean keepsOld = scope.arguments().optional("keepOld", Input::bool, false);
         // Slow hashes are checked before the row is locked.
         Map<String, Boolean> isSame = new HashMap<>();
@@ -242,7 +242,7 @@ public final class UserOperations {
     }
 
     private static User check(Scope scope) {
-        Password password = new Password(scope.arguments());
+        Password password = new Password(scope);
         Row row = read(scope);
         if (Rows.items(row, "keyHash").stream().noneMatch(password::isAcceptedBy)) {
             throw ErrorCode.CONDITION_FAILED.failure("the password is wrong");

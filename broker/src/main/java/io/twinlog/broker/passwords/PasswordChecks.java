@@ -12,15 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Checks passwords on threads of its own, and remembers the outcomes, so that a device which reconnects costs no hash. Slow
- * hashes have a queue to themselves, in which guesses at one user cannot take the others' places.
+ * hashes have a queue to themselves, in which guesses at one user cannot take the others' places. Tenants share each queue equally.
  */
 public final class PasswordChecks implements AutoCloseable {
     static final int MOST_GUESSES_AT_A_SLOW_HASH = 4;
@@ -33,24 +31,27 @@ public final class PasswordChecks implements AutoCloseable {
     private final Map<PasswordHash, Integer> guesses = new HashMap<>();
     private final ExecutorService quick;
     private final ExecutorService slow;
+    private final FairChecks quickChecks;
+    private final FairChecks slowChecks;
 
     public PasswordChecks(ThreadFactory threads) {
-        this(pool(2, 100_000, threads), pool(4, 1000, threads));
+        this(pool(2, threads), pool(4, threads));
     }
 
     public PasswordChecks(ExecutorService quick, ExecutorService slow) {
         this.quick = quick;
         this.slow = slow;
+        this.quickChecks = new FairChecks(quick, 100_000);
+        this.slowChecks = new FairChecks(slow, 1000);
     }
 
-    private static ExecutorService pool(int coresPerThread, int mostWaiting, ThreadFactory threads) {
+    private static ExecutorService pool(int coresPerThread, ThreadFactory threads) {
         int count = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
-        return new ThreadPoolExecutor(
-                count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(mostWaiting), threads);
+        return Executors.newFixedThreadPool(count, threads);
     }
 
     /** The cheapest of the hashes that matches. It fails at once if too many checks are waiting. */
-    public CompletableFuture<Optional<PasswordHash>> find(List<PasswordHash> hashes, byte[] password) {
+    public CompletableFuture<Optional<PasswordHash>> find(String tenant, List<PasswordHash> hashes, byte[] password) {
         List<PasswordHash> byCost = new ArrayList<>(0);
         for (PasswordHash hash : hashes) {
             if (hash.cost() > 0) {
@@ -64,23 +65,26 @@ public final class PasswordChecks implements AutoCloseable {
         for (PasswordHash hash : byCost) {
             found = found.thenCompose(earlier -> earlier.isPresent()
                     ? CompletableFuture.completedFuture(earlier)
-                    : check(hash, password).thenApply(matches -> matches ? Optional.of(hash) : Optional.empty()));
+                    : check(tenant, hash, password)
+                            .thenApply(matches -> matches ? Optional.of(hash) : Optional.empty()));
         }
         return found;
     }
 
-    private CompletableFuture<Boolean> check(PasswordHash hash, byte[] password) {
+    private CompletableFuture<Boolean> check(String tenant, PasswordHash hash, byte[] password) {
         String pair = PasswordHash.fingerprint((hash.text() + PasswordHash.fingerprint(password)).getBytes(UTF_8));
-        return outcomes.get(pair, unknown -> start(hash, password));
+        return outcomes.get(pair, unknown -> start(tenant, hash, password));
     }
 
-    private synchronized CompletableFuture<Boolean> start(PasswordHash hash, byte[] password) {
+    private synchronized CompletableFuture<Boolean> start(String tenant, PasswordHash hash, byte[] password) {
         if (!hash.isSlow()) {
-            return CompletableFuture.supplyAsync(() -> hash.accepts(password), quick);
+            return CompletableFuture.supplyAsync(
+                    () -> hash.accepts(password), task -> quickChecks.add(tenant, hash.cost(), task));
         } else if (guesses.getOrDefault(hash, 0) == MOST_GUESSES_AT_A_SLOW_HASH) {
             throw new RejectedExecutionException("too many passwords of one user are waiting to be checked");
         }
-        CompletableFuture<Boolean> outcome = CompletableFuture.supplyAsync(() -> hash.accepts(password), slow);
+        CompletableFuture<Boolean> outcome = CompletableFuture.supplyAsync(
+                () -> hash.accepts(password), task -> slowChecks.add(tenant, hash.cost(), task));
         guesses.merge(hash, 1, Integer::sum);
         return outcome.whenComplete((matches, error) -> endGuess(hash));
     }

@@ -20,10 +20,10 @@ class BlankPasswordsTest {
         pastWhatBcryptReads[72] = 1;
         try (PasswordChecks checks = new PasswordChecks(Thread::new)) {
             for (byte[] guess : List.of(BLANK, new byte[1], new byte[64], pastWhatBcryptReads)) {
-                assertThat(checks.find(hashes, guess).join()).isEmpty();
+                assertThat(checks.find("", hashes, guess).join()).isEmpty();
             }
             byte[] real = {0, 1};
-            assertThat(checks.find(List.of(PasswordHash.of(real, 2)), real).join())
+            assertThat(checks.find("", List.of(PasswordHash.of(real, 2)), real).join())
                     .isPresent();
         }
     }

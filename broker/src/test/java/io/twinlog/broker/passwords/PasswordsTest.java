@@ -3,11 +3,13 @@ package io.twinlog.broker.passwords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -87,10 +89,10 @@ class PasswordsTest {
         PasswordHash right = PasswordHash.of(KEY, SLOW_ROUNDS + 1);
         List<PasswordHash> both = List.of(PasswordHash.of(new byte[] {1}, SLOW_ROUNDS), right);
         try (PasswordChecks checks = new PasswordChecks(pool(false), slow)) {
-            assertThat(checks.find(both, KEY).join()).contains(right);
+            assertThat(checks.find("", both, KEY).join()).contains(right);
             slow.shutdown();
-            assertThat(checks.find(both, KEY)).isCompletedWithValue(Optional.of(right));
-            assertThat(checks.find(both, new byte[] {2})).isCompletedExceptionally();
+            assertThat(checks.find("", both, KEY)).isCompletedWithValue(Optional.of(right));
+            assertThat(checks.find("", both, new byte[] {2})).isCompletedExceptionally();
         }
     }
 
@@ -99,15 +101,38 @@ class PasswordsTest {
         List<PasswordHash> guessed = List.of(PasswordHash.of(KEY, SLOW_ROUNDS));
         try (PasswordChecks checks = new PasswordChecks(pool(true), pool(false))) {
             for (byte guess = 0; guess < PasswordChecks.MOST_GUESSES_AT_A_SLOW_HASH; guess++) {
-                assertThat(checks.find(guessed, new byte[] {guess})).isNotDone();
+                assertThat(checks.find("", guessed, new byte[] {guess})).isNotDone();
             }
-            assertThat(checks.find(guessed, new byte[] {0})).as("a repeat").isNotDone();
-            assertThat(checks.find(guessed, new byte[] {-1})).isCompletedExceptionally();
-            assertThat(checks.find(List.of(PasswordHash.of(KEY, SLOW_ROUNDS)), KEY))
+            assertThat(checks.find("", guessed, new byte[] {0})).as("a repeat").isNotDone();
+            assertThat(checks.find("", guessed, new byte[] {-1})).isCompletedExceptionally();
+            assertThat(checks.find("", List.of(PasswordHash.of(KEY, SLOW_ROUNDS)), KEY))
                     .isNotDone();
-            assertThat(checks.find(List.of(PasswordHash.of(KEY, PasswordHash.DEFAULT_ROUNDS)), KEY)
+            assertThat(checks.find("", List.of(PasswordHash.of(KEY, PasswordHash.DEFAULT_ROUNDS)), KEY)
                             .join())
                     .isPresent();
+        }
+    }
+
+    @Test
+    void oneTenantsSlowHashesTakeNeitherAnothersPlaceNorItsTurn() {
+        ExecutorService slow = Executors.newSingleThreadExecutor();
+        CompletableFuture<Boolean> opened = new CompletableFuture<>();
+        slow.execute(opened::join);
+        try (PasswordChecks checks = new PasswordChecks(pool(false), slow)) {
+            List<CompletableFuture<?>> guesses = new ArrayList<>();
+            for (int user = 0; user < 1100; user++) {
+                String hash = "pbkdf2-sha256:" + SLOW_ROUNDS + ":00112233:" + "%064x".formatted(user);
+                guesses.add(checks.find("acme", List.of(PasswordHash.parse(hash).orElseThrow()), KEY));
+            }
+            guesses.removeIf(CompletableFuture::isCompletedExceptionally);
+            CompletableFuture<Long> doneBefore = checks.find("beta", List.of(PasswordHash.of(KEY, SLOW_ROUNDS)), KEY)
+                    .thenApply(found ->
+                            guesses.stream().filter(CompletableFuture::isDone).count());
+            opened.complete(true);
+
+            assertThat(guesses).hasSize(1000);
+            // A thread that joins could run the count itself, and later.
+            assertThat(doneBefore.thenApplyAsync(count -> count).join()).isEqualTo(1);
         }
     }
 
