@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** A node that was cut off when its seat was removed does not know it, and must be stopped, [like any node that nobody can reach](x2-revoke-succeeds-past-a-cut-off-node.md).
+**What is left.** A node that was cut off when its seat was removed does not know it, and takes tokens [for ten minutes](a-cut-off-node-honours-a-token-for-ever.md).

@@ -109,7 +109,8 @@ final class Confirmations {
     private static IllegalStateException unconfirmed(String seats) {
         return new IllegalStateException("the change is committed, but not confirmed by " + seats
                 + ". A node that is stopped obeys it when it starts. One that is out of this command's reach, and cut off from the others,"
-                + " still serves stale reads under the old credentials, until it is stopped or back in touch."
+                + " still serves stale reads under the old credentials, until it is stopped or back in touch, or has been cut off for "
+                + CredentialReader.LONGEST_OUT_OF_TOUCH.toMinutes() + " minutes."
                 + " If a replica or a former seat no longer runs, say so with 'twinlog credentials forget NODE'"
                 + TO_WAIT_AGAIN);
     }

@@ -21,6 +21,7 @@ import io.twinlog.protocol.program.Program;
 import io.twinlog.protocol.program.Step;
 import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.MemoryState;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the table of credentials from the node's own copy, as a client inside the process. It lives on a worker's thread. A node that
- * cannot read them goes on with those that it has, unless it knows that they have changed. One that has been away may
+ * cannot read them goes on with those that it has, unless it knows that they have changed or has long been out of touch. One that has been away may
  * learn of a change long after it was made, together with newer rows, and so gives that change no time at all.
  */
 public final class CredentialReader {
@@ -45,6 +46,9 @@ public final class CredentialReader {
 
     /** No node calls a token unknown that was committed this long ago. */
     public static final int SPREAD_MILLIS = 3 * REFRESH_MILLIS;
+
+    /** A node that has been out of touch for this long takes only root. It cannot tell a revocation from an outage. */
+    public static final Duration LONGEST_OUT_OF_TOUCH = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(CredentialReader.class);
     private static final int TIMEOUT_MILLIS = 5_000;
@@ -89,6 +93,7 @@ public final class CredentialReader {
     private final Worker worker;
     private final Credentials credentials;
     private final boolean isReplica;
+    private final long startedAt;
     private CredentialRows found;
     private @Nullable LocalCaller node;
     private long sequence;
@@ -122,7 +127,7 @@ public final class CredentialReader {
     public CredentialReader(Node running, Clock clock, Credentials credentials, boolean isReplica) {
         this.running = running;
         this.clock = clock;
-        refreshedAt = awayAt = clock.nowNanos();
+        startedAt = refreshedAt = awayAt = clock.nowNanos();
         this.worker = running.workers().getFirst();
         this.credentials = credentials;
         this.isReplica = isReplica;
@@ -283,7 +288,9 @@ public final class CredentialReader {
     }
 
     private boolean isBarred() {
-        return !standing.mayHold || unreadMillis > GRACE_MILLIS;
+        return !standing.mayHold
+                || unreadMillis > GRACE_MILLIS
+                || clock.nowNanos() - Math.max(startedAt, standing.provedAt) > LONGEST_OUT_OF_TOUCH.toNanos();
     }
 
     private boolean isReadLate() {

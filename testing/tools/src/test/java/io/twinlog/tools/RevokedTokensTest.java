@@ -301,6 +301,23 @@ class RevokedTokensTest {
     }
 
     @Test
+    void nodesThatNeverHearOfARevocationEndEveryTokenInTime() {
+        List<SimulatedNode> away = List.of(follower(), replica);
+        cluster.isolate(away);
+        var _ = delete("leaked");
+
+        cluster.runFor(CredentialReader.LONGEST_OUT_OF_TOUCH.toNanos() - 30 * SECOND);
+        assertThat(away).allMatch(node -> takes(node, "good"));
+        cluster.runFor(60 * SECOND);
+        assertThat(away).noneMatch(node -> takes(node, "leaked") || held(node).refusesForGood("good"));
+        assertThat(seats).filteredOn(seat -> !away.contains(seat)).allMatch(seat -> takes(seat, "good"));
+
+        cluster.heal();
+        cluster.await("they take other tokens again", () -> away.stream().allMatch(node -> takes(node, "good")));
+        assertThat(away).noneMatch(node -> takes(node, "leaked"));
+    }
+
+    @Test
     void aNewReplicaTakesNoTokenUntilItIsRecordedButAKnownOneNeedsNoFlush() {
         seats.forEach(seat -> seat.logDisk().hang(5 * SECOND, false));
         SimulatedNode fresh = cluster.addReplica();
