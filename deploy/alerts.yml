@@ -128,6 +128,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A switch to this site would lose commits. `twinlog standby status` says why it is behind.
+      - alert: TwinlogPrimaryWaits
+        expr: max by (job) (twinlog_primary_waits) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The primary serves only stale reads until it hears from the other site. `twinlog status` says how to end the wait.
       - alert: TwinlogDiskNearlyFull
         expr: twinlog_disk_free_bytes < 0.1 * twinlog_disk_size_bytes
         for: 5m

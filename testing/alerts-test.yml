@@ -189,3 +189,15 @@ tests:
           - exp_labels: {severity: ticket, job: east}
             exp_annotations:
               summary: The newest backup is 3d 11h 20m 0s old.
+  - name: a primary that was reset waits for its standby
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_primary_waits{job="east"}', values: "1x4 0x4"}
+    alert_rule_test:
+      - alertname: TwinlogPrimaryWaits
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, job: east}
+            exp_annotations:
+              summary: The primary serves only stale reads until it hears from the other site. `twinlog status` says how to end the wait.
+      - {alertname: TwinlogPrimaryWaits, eval_time: 6m, exp_alerts: []}

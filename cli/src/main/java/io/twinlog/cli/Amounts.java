@@ -13,6 +13,10 @@ final class Amounts {
         return String.format(Locale.ROOT, value == 0 || value >= 10 ? "%,.0f" : "%.1f", value);
     }
 
+    static String count(long value) {
+        return String.format(Locale.ROOT, "%,d", value);
+    }
+
     static String percent(double part, double whole) {
         return String.format(Locale.ROOT, "%.0f%%", whole == 0 ? 0 : 100 * part / whole);
     }

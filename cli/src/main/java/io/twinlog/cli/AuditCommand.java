@@ -158,13 +158,15 @@ final class AuditCommand extends ClientCommand {
 
     private static String whatOf(AuditEntry entry) {
         String written = entry.tables().stream()
-                .map(table -> "%s: %d put, %d deleted [%s%s]"
-                        .formatted(
-                                table.table(),
-                                table.puts(),
-                                table.deletes(),
-                                String.join("; ", table.keys()),
-                                table.keys().size() < table.puts() + table.deletes() ? "; ..." : ""))
+                .map(table -> table.dropped()
+                        ? table.table() + ": dropped since"
+                        : "%s: %d put, %d deleted [%s%s]"
+                                .formatted(
+                                        table.table(),
+                                        table.puts(),
+                                        table.deletes(),
+                                        String.join("; ", table.keys()),
+                                        table.keys().size() < table.puts() + table.deletes() ? "; ..." : ""))
                 .collect(Collectors.joining(", "));
         return (entry.target() + written + (entry.refusal().isEmpty() ? "" : " REFUSED: " + entry.refusal())).strip();
     }

@@ -2,7 +2,6 @@ package io.twinlog.cli;
 
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
-import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.launcher.command.EpochAboveOption;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.admin.Operator;
@@ -72,7 +71,7 @@ final class StandbyCommand {
             Options others = options.optionsFor(addresses);
             Path file = tokenFile;
             if (file != null) {
-                others = others.tokenFrom(() -> ClientOptions.readToken(file));
+                others = others.tokenFile(file);
             }
             try (Twinlog other = others.relayIfOutOfReach().connect()) {
                 return run(new Site(db), new Site(other));

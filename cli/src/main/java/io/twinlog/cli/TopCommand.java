@@ -121,7 +121,7 @@ final class TopCommand extends ActivityCommand {
                 .forEach(table -> text.add(
                         Amounts.percent((double) table.getValue(), (double) memory.tableLimitBytes()),
                         Amounts.bytes(table.getValue()),
-                        number((double) memory.rows().getOrDefault(table.getKey(), 0L)),
+                        Amounts.count(memory.rows().getOrDefault(table.getKey(), 0L)),
                         table.getKey()));
         return text.take();
     }

@@ -170,7 +170,7 @@ class ActivityTest {
             await(() -> {
                 load.run();
                 String printed = run("top");
-                assertThat(printed).doesNotContain("\u001b", "\u202e").containsPattern("iB +1.0 +rows| B +1.0 +rows");
+                assertThat(printed).doesNotContain("\u001b", "\u202e").containsPattern("iB +1 +rows| B +1 +rows");
                 return printed.contains("\"hot?[2J\\u202e\"");
             });
         }

@@ -63,6 +63,7 @@ class StatusPageTest {
 
             findDevices(browser, http);
             findCulprit(browser, http);
+            showAsStandby(browser);
 
             cluster.kill(others.get(1));
             await(browser, "//*[@id='may-lose'][.='no']");
@@ -72,6 +73,21 @@ class StatusPageTest {
         } finally {
             browser.quit();
         }
+    }
+
+    /** The page is given a standby's part of the status, which spares a second cluster. */
+    private static void showAsStandby(ChromeDriver browser) {
+        assertThat(browser.findElement(By.id("site-facts")).isDisplayed()).isFalse();
+        browser.executeScript("""
+                window.realFetch = window.fetch;
+                window.fetch = async (url, options) => {
+                  const answer = await window.realFetch(url, options);
+                  const site = { role: "standby", otherSite: "00ab", lagMs: 12, problem: null };
+                  return String(url).endsWith("v1/status") ? Response.json({ ...(await answer.json()), site }) : answer;
+                };""");
+        await(browser, "//*[@id='verdict'][.='Ready, and takes no writes (standby)']");
+        await(browser, "//*[@id='site-facts'][not(@hidden)][dd='standby'][dd='12 ms behind; the other site is 00ab']");
+        browser.executeScript("window.fetch = window.realFetch;");
     }
 
     private static void findDevices(ChromeDriver browser, Http http) {

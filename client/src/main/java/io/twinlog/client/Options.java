@@ -6,6 +6,7 @@ import io.twinlog.client.internal.Settings;
 import io.twinlog.client.port.Driver;
 import io.twinlog.client.socket.Addresses;
 import io.twinlog.client.socket.SocketDriver;
+import io.twinlog.client.socket.TokenFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class Options {
 
     /** Reads the file now and for each new connection, so that a running client can be given a new token. */
     public Options tokenFile(Path file) {
-        return tokenFrom(() -> TokenSource.read(file));
+        return tokenFrom(() -> TokenFile.read(file));
     }
 
     /** Asks now and for each new connection, on the client's thread. If it fails later, its last token is used. */

@@ -1,10 +1,6 @@
 package io.twinlog.client;
 
 import io.twinlog.protocol.wire.Wire;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.function.Supplier;
 
 /** A token that may change. While its source fails or is empty, as a file is while it is rewritten, the last one serves. */
@@ -16,14 +12,6 @@ final class TokenSource implements Supplier<String> {
     TokenSource(Supplier<String> source) {
         this.source = source;
         last = fetch();
-    }
-
-    static String read(Path file) {
-        try {
-            return Files.readString(file).strip();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private String fetch() {

@@ -3,6 +3,7 @@ package io.twinlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.socket.TokenFile;
 import io.twinlog.protocol.wire.Wire;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -44,7 +45,7 @@ class TokenTest {
                 .isInstanceOf(UncheckedIOException.class);
 
         Files.writeString(file, "first\n");
-        TokenSource token = new TokenSource(() -> TokenSource.read(file));
+        TokenSource token = new TokenSource(() -> TokenFile.read(file));
         Files.writeString(file, "");
         assertThat(token.get()).isEqualTo("first");
         Files.delete(file);

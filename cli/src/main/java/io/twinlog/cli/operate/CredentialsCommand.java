@@ -9,7 +9,10 @@ import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.Seat;
 import io.twinlog.launcher.command.ClientOptions;
+import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Value;
+import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Credential;
@@ -63,7 +66,7 @@ public final class CredentialsCommand {
             throw new IllegalArgumentException("the root credential comes from each node's --root-hash");
         }
         String token = Tokens.generate();
-        Credential credential = new Credential(name, Tokens.hash(token), Rights.parse(rights));
+        Credential credential = new Credential(name, Tokens.hash(token), knownToAll(rights, client));
         Consumer<Transaction> add = tx -> {
             oldTokens(tx, name).forEach(old -> tx.delete(TABLE, old));
             tx.insert(
@@ -84,7 +87,7 @@ public final class CredentialsCommand {
             @Parameters(paramLabel = "RIGHTS", description = RIGHTS_HELP) String rights,
             @Mixin ClientOptions client)
             throws InterruptedException {
-        String granted = Rights.parse(rights).toString();
+        String granted = knownToAll(rights, client).toString();
         takeAway(client, name, tx -> {
             find(tx, name);
             tx.update(TABLE, key(name).and("rights", granted));
@@ -212,6 +215,22 @@ public final class CredentialsCommand {
         try (Twinlog db = client.connect()) {
             new Holders(db).forget(nodes);
         }
+    }
+
+    /** A cluster's level never falls, so the answer still holds at the commit. */
+    private static Rights knownToAll(String text, ClientOptions client) {
+        Rights rights = Rights.parse(text);
+        if (rights.featureLevel() > FeatureLevel.LOWEST_LIVE) {
+            try (Twinlog db = client.connect()) {
+                int level = new Operator(db).status().join().features().level();
+                if (level < rights.featureLevel()) {
+                    throw ErrorCode.INCOMPATIBLE.failure(
+                            "manage and inspect need feature level " + rights.featureLevel()
+                                    + ", and the cluster is at " + level + ". Finish the upgrade first");
+                }
+            }
+        }
+        return rights;
     }
 
     private static Columns key(String name) {

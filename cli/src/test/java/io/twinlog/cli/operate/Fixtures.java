@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** What the tests of the operator's commands share. */
@@ -67,14 +68,16 @@ public final class Fixtures {
     }
 
     /** Starts a cluster that asks for credentials, and puts {@code root.token} and {@code root.hash} in the folder. */
-    public static LocalCluster upWithCredentials(Path folder, int nodes) throws IOException {
+    public static LocalCluster upWithCredentials(Path folder, int nodes, String... flags) throws IOException {
         String token = Tokens.generate();
         Files.writeString(folder.resolve("root.token"), token);
         Path hash = Files.writeString(folder.resolve("root.hash"), Tokens.hash(token) + "\n");
         return LocalCluster.up(
                 folder.resolve("cluster"),
                 NodeSpec.onLoopback(nodes).stream()
-                        .map(node -> node.withFlags(List.of("--root-hash", hash.toString(), "--memory", "1g")))
+                        .map(node -> node.withFlags(Stream.concat(
+                                        Stream.of("--root-hash", hash.toString(), "--memory", "1g"), Stream.of(flags))
+                                .toList()))
                         .toList());
     }
 }

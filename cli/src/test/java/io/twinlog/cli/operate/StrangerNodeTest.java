@@ -15,6 +15,9 @@ import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.launcher.command.ServerMain;
+import io.twinlog.node.watches.AuditReads;
+import io.twinlog.protocol.Version;
+import io.twinlog.server.activity.Audit;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.security.Certificates;
@@ -63,6 +66,29 @@ class StrangerNodeTest {
                 .tokenFile(files.rootToken())
                 .timeout(PATIENCE)
                 .connect();
+    }
+
+    /** Which of its nodes a new client asks is a race, so it is tried with several. */
+    @Test
+    void theTrailIsReadWhicheverNodeAnswersFirst() throws IOException {
+        NodeSpec at = NodeSpec.onLoopback(1).getFirst();
+        Process replica = startReplica(at, List.of("--root-hash=" + ours.rootHash()));
+        try (Twinlog direct = connect(at.seat(), ours)) {
+            assertThat(Waiting.until(() -> new Operator(direct).status().join().ready(), PATIENCE))
+                    .isTrue();
+            for (int client = 0; client < 30; client++) {
+                try (Twinlog db = Twinlog.options(
+                                List.of(at.seat(), cluster.node("n1").seat()))
+                        .tokenFile(ours.rootToken())
+                        .timeout(PATIENCE)
+                        .connect()) {
+                    AuditReads.Query all = new AuditReads.Query(Version.ZERO, 0, true, "", "", 10);
+                    assertThat(new Audit(db).read(all).join().entries()).isNotEmpty();
+                }
+            }
+        } finally {
+            replica.destroyForcibly().onExit().join();
+        }
     }
 
     private Process startReplica(NodeSpec at, List<String> flags) throws IOException {

@@ -3,9 +3,9 @@ package io.twinlog.launcher.command;
 import io.twinlog.client.Authority;
 import io.twinlog.client.Options;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.socket.TokenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -94,14 +94,6 @@ public final class ClientOptions {
 
     /** Empty if none was given. */
     public String token() {
-        return tokenFile == null ? System.getenv().getOrDefault("TWINLOG_TOKEN", "") : readToken(tokenFile);
-    }
-
-    public static String readToken(Path file) {
-        try {
-            return Files.readString(file).strip();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return tokenFile == null ? System.getenv().getOrDefault("TWINLOG_TOKEN", "") : TokenFile.read(tokenFile);
     }
 }

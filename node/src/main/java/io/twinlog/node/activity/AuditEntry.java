@@ -1,5 +1,6 @@
 package io.twinlog.node.activity;
 
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
@@ -55,8 +56,19 @@ public record AuditEntry(
     private static final Pattern OF_TABLES =
             Pattern.compile(".*\\b(table|index|draft|credential|token|user|permission|limit|tenant|ban|unban)s?\\b.*");
 
-    /** @param keys the first few. Once the table is dropped, they and the counts are gone */
-    public record Written(String table, long puts, long deletes, List<String> keys) {}
+    /** The actions whose target begins with a table's name. */
+    private static final Pattern ON_A_TABLE = Pattern.compile("\\w+ (table|index|draft)|watch|read changes");
+
+    /**
+     * @param keys the first few
+     * @param dropped whether the table has been dropped since, so that its keys and counts are no longer known
+     */
+    public record Written(String table, long puts, long deletes, List<String> keys, boolean dropped) {
+        /** Release 0.8 does not say so, but a table is listed only for a commit that wrote it. */
+        public Written {
+            dropped |= puts + deletes == 0;
+        }
+    }
 
     public static List<AuditEntry> ofNotes(Version version, byte[] row) {
         List<AuditEntry> entries = new ArrayList<>();
@@ -143,7 +155,7 @@ public record AuditEntry(
                 List<String> keys = part.keys().stream()
                         .map(key -> ValueText.of(Keys.decode(key)))
                         .toList();
-                written.add(new Written(table.name(), part.puts(), part.deletes(), keys));
+                written.add(new Written(table.name(), part.puts(), part.deletes(), keys, false));
             }
         }
         if (written.isEmpty() && (!hasUnknown || hasNotes || commit.credential().equals(FairQueue.OWN_WORK))) {
@@ -168,10 +180,12 @@ public record AuditEntry(
         return action.equals(COMMIT) || action.equals(EXPIRE) || action.equals(COPY);
     }
 
-    /** Whether it wrote the table, or changed its definition. */
+    /** Whether it wrote the table or a draft of it, or changed its definition. */
     public boolean concerns(String table) {
-        return target.equals(table)
-                || target.startsWith(table + ": ")
-                || tables.stream().anyMatch(written -> written.table.equals(table));
+        Stream<String> named = ON_A_TABLE.matcher(action).matches()
+                ? Stream.of(target.split(": ", -1)[0].split(", ", -1))
+                : tables.stream().map(Written::table);
+        return named.anyMatch(
+                name -> name.equals(table) || Drafts.finalName(name).equals(table));
     }
 }

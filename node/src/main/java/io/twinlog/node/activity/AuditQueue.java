@@ -123,13 +123,18 @@ public final class AuditQueue {
         }
 
         void add(String credential, String address, AuditWords words, String refusal) {
+            add(note(credential, address, words, refusal, 1));
+        }
+
+        void add(AuditNote note) {
+            String credential = note.credential();
             long now = clock.nowNanos();
             boolean hasPlace = rations.size() < MOST_CREDENTIALS || rations.containsKey(credential);
             Ration ration = rations.computeIfAbsent(hasPlace ? credential : OTHERS, _ -> new Ration(now));
             long spentNanos = Math.max(0, ration.wholeAtNanos - now);
             if (spentNanos <= (size - 1) * periodNanos && hasRoomFor(credential)) {
                 ration.wholeAtNanos = now + spentNanos + periodNanos;
-                list(note(credential, address, words, refusal, 1));
+                list(note);
             } else if (ration.unlisted++ == 0) {
                 ration.countAtNanos = now + COUNT_NANOS;
                 dueAtNanos = Math.min(dueAtNanos, ration.countAtNanos);
@@ -166,9 +171,16 @@ public final class AuditQueue {
         this.clock = clock;
     }
 
-    /** For an administrator's order. It has no ration, even if it fails. */
-    public synchronized void addAction(String credential, String address, AuditWords words, String failure) {
-        orders.add(credential, address, words, failure);
+    /** For an administrator's order. It has no ration, even if it fails. Returns its note. */
+    public synchronized AuditNote addAction(String credential, String address, AuditWords words, String failure) {
+        AuditNote note = note(credential, address, words, failure, 1);
+        addAction(note);
+        return note;
+    }
+
+    /** For an order that keeps the time at which it was given. */
+    public synchronized void addAction(AuditNote note) {
+        orders.add(note);
     }
 
     /** @param credential empty if the caller has shown none that is good */

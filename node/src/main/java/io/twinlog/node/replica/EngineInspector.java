@@ -5,7 +5,6 @@ import io.twinlog.node.leader.EngineContext;
 import io.twinlog.node.leader.LockManager;
 import io.twinlog.node.leader.TimeKeeper;
 import io.twinlog.node.watches.WatchService;
-import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
@@ -22,8 +21,10 @@ import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.MemoryTables;
 import io.twinlog.transactions.state.TableRef;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -109,25 +110,30 @@ public final class EngineInspector {
     public List<EngineStatus.LockView> locks(int limit) {
         Map<Integer, String> names =
                 new HashMap<>(Map.of(TableRef.LEASES.id(), "(leases)", TableRef.CATALOG.id(), "(schema)"));
+        Set<Integer> indexes = new HashSet<>();
         for (Table table : memory.schema().tables()) {
             names.put(table.id(), table.name());
+            table.indexes().forEach(index -> indexes.add(index.id()));
             table.indexes()
                     .forEach(index -> names.put(
                             index.id(), table.name() + " (" + index.definition().name() + ")"));
         }
         List<ListedLock> locks = manager == null ? List.of() : manager.locks().list(limit);
         return locks.stream()
-                .map(listed -> view(listed.lock(), listed.waiters(), names))
+                .map(listed -> view(listed.lock(), listed.waiters(), names, indexes))
                 .toList();
     }
 
-    private EngineStatus.LockView view(Lock lock, int waiters, Map<Integer, String> names) {
+    /** An index's entries are values of rows, so its locks have no key. */
+    private EngineStatus.LockView view(Lock lock, int waiters, Map<Integer, String> names, Set<Integer> indexes) {
         Origin owner = lock.owner().origin();
         String table = names.getOrDefault(lock.tableId(), "");
         return new EngineStatus.LockView(
                 lock.owner().serial(),
                 table,
-                ValueText.of(Keys.decode(lock.span().from())),
+                table.isEmpty() || indexes.contains(lock.tableId())
+                        ? ""
+                        : ValueText.ofKey(table, lock.span().from()),
                 !lock.span().isPrefix(),
                 lock.exclusive(),
                 lock.granted(),

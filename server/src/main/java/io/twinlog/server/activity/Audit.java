@@ -7,6 +7,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
+import io.twinlog.server.json.Problem;
 import io.twinlog.server.security.OwnActivity;
 import io.twinlog.transactions.state.AuditNote;
 import java.time.Duration;
@@ -39,12 +40,26 @@ public record Audit(Twinlog client) {
                 "credential", query.credential(),
                 "table", query.table(),
                 "limit", query.limit());
-        return new Operator(client).status().thenCompose(status -> {
-            NodeStatus.LockManager manager = status.lockManager();
-            Twinlog seat =
-                    status.replicaSource() == null || manager == null ? client : client.onNode(manager.address());
-            return ActivityReports.ask(seat, AuditActions.READ, wish, AuditReads.Page.class);
-        });
+        // The client may be talking to a read replica, and to another node from one call to the next.
+        return ActivityReports.ask(client, AuditActions.READ, wish, AuditReads.Page.class)
+                .exceptionallyCompose(error -> isFromAReplica(error)
+                        ? new Operator(client).status().thenCompose(status -> {
+                            NodeStatus.LockManager manager = status.lockManager();
+                            return manager == null
+                                    ? CompletableFuture.failedFuture(error)
+                                    : ActivityReports.ask(
+                                            client.onNode(manager.address()),
+                                            AuditActions.READ,
+                                            wish,
+                                            AuditReads.Page.class);
+                        })
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private static boolean isFromAReplica(Throwable error) {
+        return Problem.of(error)
+                .filter(problem -> problem.message().contains(AuditActions.NOT_ON_A_REPLICA))
+                .isPresent();
     }
 
     /**

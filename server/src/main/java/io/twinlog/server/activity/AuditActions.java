@@ -15,6 +15,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.json.Json;
 import io.twinlog.transactions.admission.ClientConnection;
+import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 /** The node's side of {@link Audit}. It passes any other action on, and notes those that are orders. */
 public final class AuditActions implements AdminHandler {
     static final String READ = "audit-read";
+    static final String NOT_ON_A_REPLICA = "a read replica has no audit trail";
 
     /** The arguments of these hold no secret. Those of other actions may. */
     private static final Map<String, String> ORDERS = Map.ofEntries(
@@ -56,12 +58,18 @@ public final class AuditActions implements AdminHandler {
     private final Executor loop;
     private final Answering answering;
     private final AdminHandler others;
+    private final OrderFile kept;
 
-    public AuditActions(Node node, Executor loop, AdminHandler others) {
+    public AuditActions(Node node, Executor loop, OrderFile kept, AdminHandler others) {
         this.node = node;
         this.loop = loop;
         this.answering = new Answering(node, loop);
         this.others = others;
+        this.kept = kept;
+        kept.orders().forEach(order -> {
+            node.activity().audit.addAction(order);
+            forgetOnceDelivered(order);
+        });
     }
 
     @Override
@@ -78,7 +86,7 @@ public final class AuditActions implements AdminHandler {
         } else {
             // A backup belongs to its connection, so that must be passed on as it is.
             if (action.startsWith(BEGINS_BACKUP)) {
-                addAction(connection, new AuditWords("begin backup", ""), "");
+                var _ = addAction(connection, new AuditWords("begin backup", ""), "");
             }
             others.handle(connection, sequence, command);
         }
@@ -94,19 +102,23 @@ public final class AuditActions implements AdminHandler {
 
     /** An order can take minutes, and may end the node that got it. So it is noted at once, and again if it fails. */
     private void order(Noting connection, long sequence, Command.Admin command) {
-        addAction(connection, connection.words, "");
+        connection.note("");
         try {
             others.handle(connection, sequence, command);
         } catch (Failure refusal) {
-            addAction(connection, connection.words, String.valueOf(refusal.getMessage()));
+            connection.note(String.valueOf(refusal.getMessage()));
             throw refusal;
         }
     }
 
-    private void addAction(ClientConnection connection, AuditWords words, String failure) {
-        node.activity()
+    private AuditNote addAction(ClientConnection connection, AuditWords words, String failure) {
+        return node.activity()
                 .audit
                 .addAction(connection.principal(), connection.origin().address(), words, failure);
+    }
+
+    private void forgetOnceDelivered(AuditNote order) {
+        node.auditCourier().whenDelivered(() -> kept.forget(order));
     }
 
     private CompletableFuture<Noted> note(ClientConnection connection, Input wish) {
@@ -132,7 +144,7 @@ public final class AuditActions implements AdminHandler {
                 wish.optional("table", Input::text, ""),
                 (int) wish.field("limit").integer(1, Audit.MOST_LINES));
         if (node.cluster().replicaSource() != null) {
-            throw ErrorCode.UNAVAILABLE.failure("a read replica has no audit trail");
+            throw ErrorCode.UNAVAILABLE.failure(NOT_ON_A_REPLICA);
         }
         // Only the last page need wait until the node has caught up.
         return node.auditReads(query)
@@ -178,21 +190,28 @@ public final class AuditActions implements AdminHandler {
         others.onClosed(connection);
     }
 
-    /** Notes an order's failure. */
+    /** Notes an order's failure, and holds its answer until its notes would outlast this process. */
     private final class Noting extends ClientConnection.Forwarding {
         private final AuditWords words;
+        private CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
 
         Noting(ClientConnection connection, AuditWords words) {
             super(connection);
             this.words = words;
         }
 
+        void note(String failure) {
+            AuditNote note = addAction(this, words, failure);
+            stored = kept.keep(note);
+            forgetOnceDelivered(note);
+        }
+
         @Override
         public void send(Reply reply) {
             if (reply instanceof Reply.Failed failed) {
-                addAction(this, words, failed.message());
+                note(failed.message());
             }
-            super.send(reply);
+            var _ = stored.thenRunAsync(() -> super.send(reply), stored.isDone() ? Runnable::run : loop);
         }
     }
 }

@@ -104,6 +104,10 @@ public final class Metrics {
     private void addSite() {
         flag("primary", "Whether this site takes writes, and is no standby", !Generations.isStandby(status.epoch()));
         SiteStatus site = status.site();
+        flag(
+                "primary_waits",
+                "Whether this primary serves only stale reads until it hears from the other site",
+                site != null && site.waits());
         Long lagMs = site == null ? null : site.lagMs();
         boolean isStandby = site != null && !site.role().equals(SiteStatus.PRIMARY);
         gauge(

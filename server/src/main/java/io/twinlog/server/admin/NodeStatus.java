@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,12 @@ public record NodeStatus(
         if (clockUnconfirmed && waitingFor.isEmpty()) {
             waitingFor = TimeKeeper.AWAITING_CONFIRMATION;
         }
+        SiteStatus site = node.disk().isLoaded() ? site(node) : null;
+        if (serving) {
+            waitingFor = Stream.of(waitingFor, whyWritesStop(node, site))
+                    .filter(reason -> !reason.isEmpty())
+                    .collect(Collectors.joining("; "));
+        }
         String restartObstacle = security.restartObstacle(cluster.seats());
         LinkStatus links = cluster.links();
         Map<String, Long> backupAges = backupAges(node.disk().changeLog().backups());
@@ -202,7 +210,16 @@ public record NodeStatus(
                 security.troubleBySeat(),
                 backupAges,
                 serving && backupAges.isEmpty() && node.cluster().wasRestored(),
-                node.disk().isLoaded() ? site(node) : null);
+                site);
+    }
+
+    /** Such a node stays ready, since it still serves other calls. */
+    private static String whyWritesStop(Node node, @Nullable SiteStatus site) {
+        String disks = node.cluster().diskTrouble();
+        if (!disks.isEmpty()) {
+            return "nothing can commit on disk, because " + disks;
+        }
+        return site != null && site.waits() ? "this site serves only stale reads: " + site.problem() : "";
     }
 
     private static SiteStatus site(Node node) {

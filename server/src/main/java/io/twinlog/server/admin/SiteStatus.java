@@ -55,6 +55,11 @@ public record SiteStatus(
                 problem.isEmpty() ? null : problem);
     }
 
+    /** Whether it is the primary, and yet takes no writes. */
+    boolean waits() {
+        return role.equals(PRIMARY) && problem != null;
+    }
+
     /** One line for an operator. */
     public String describe() {
         String lag = lagMs == null ? "" : ", %,d ms behind".formatted(lagMs);

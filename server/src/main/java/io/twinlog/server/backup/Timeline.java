@@ -112,8 +112,10 @@ record Timeline(List<Stretch> stretches) {
     }
 
     static IOException beforeOldest(RestorePoint point, ChangePosition oldest) {
-        return new IOException(point + " is before the oldest full backup that has its changes, which was taken after "
-                + describe(oldest.version(), oldest.timeMillis()));
+        return new IOException(
+                point + " is before the oldest full backup that has its changes. That holds every commit through "
+                        + describe(oldest.version(), oldest.timeMillis())
+                        + ", and any that were on their way when it was taken");
     }
 
     static String describe(Version version, long millis) {

@@ -16,6 +16,7 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -77,6 +78,7 @@ public final class WatchLines implements AutoCloseable {
         }
     }
 
+    private final Twinlog client;
     private final Watch watch;
     private final HandOver handOver;
     private final boolean namesTables;
@@ -95,7 +97,8 @@ public final class WatchLines implements AutoCloseable {
     private long followingAt = System.nanoTime();
     private long inTouchAt = followingAt;
 
-    private WatchLines(Watch watch, HandOver handOver, boolean announceStart, boolean namesTables) {
+    private WatchLines(Twinlog client, Watch watch, HandOver handOver, boolean announceStart, boolean namesTables) {
+        this.client = client;
         this.namesTables = namesTables;
         this.watch = watch;
         this.handOver = handOver;
@@ -158,7 +161,7 @@ public final class WatchLines implements AutoCloseable {
         handOver.events.add(new Event(new WatchEvent.Ended(
                 TwinlogException.of(ErrorCode.NO_SUCH_TABLE, "the table " + table + " was dropped"))));
         return client.watchAsync(table, List.of(), null, _ -> {})
-                .thenApply(watch -> new WatchLines(watch, handOver, false, false));
+                .thenApply(watch -> new WatchLines(client, watch, handOver, false, false));
     }
 
     /** @param namesInDoubt whether the key's names may have changed places since, so that the reader may have meant other rows */
@@ -168,7 +171,7 @@ public final class WatchLines implements AutoCloseable {
         boolean beginsWithGap = namesInDoubt && key.size() > 1;
         return client.watchAsync(table, key, beginsWithGap ? null : after, handOver::accept)
                 .thenApply(watch -> {
-                    WatchLines lines = new WatchLines(watch, handOver, after == null, false);
+                    WatchLines lines = new WatchLines(client, watch, handOver, after == null, false);
                     lines.owesGap = beginsWithGap;
                     return lines;
                 });
@@ -180,12 +183,12 @@ public final class WatchLines implements AutoCloseable {
         HandOver handOver = new HandOver();
         if (!present) {
             return client.watchAsync(rows, after, handOver::accept)
-                    .thenApply(watch -> new WatchLines(watch, handOver, after == null, false));
+                    .thenApply(watch -> new WatchLines(client, watch, handOver, after == null, false));
         } else if (after != null) {
             throw ErrorCode.BAD_REQUEST.failure("a watch begins with the present rows or after a version, not both");
         }
         return client.listAndWatchAsync(rows, handOver, handOver::accept).thenApply(watch -> {
-            WatchLines lines = new WatchLines(watch, handOver, false, false);
+            WatchLines lines = new WatchLines(client, watch, handOver, false, false);
             lines.listsRows = lines.isListing = true;
             return lines;
         });
@@ -195,7 +198,7 @@ public final class WatchLines implements AutoCloseable {
     public static CompletableFuture<WatchLines> open(Twinlog client, List<String> tables, @Nullable Version after) {
         HandOver handOver = new HandOver();
         return client.watchAsync(tables, after, handOver::accept)
-                .thenApply(watch -> new WatchLines(watch, handOver, after == null, true));
+                .thenApply(watch -> new WatchLines(client, watch, handOver, after == null, true));
     }
 
     /** A reader that resumes names the key as it was. One that has only now begun may know no other names than today's. */
@@ -388,12 +391,13 @@ public final class WatchLines implements AutoCloseable {
         out.writeBooleanField("last", last);
     }
 
-    private static void writeLine(String type, Version version, Json.Output fields, JsonGenerator out)
-            throws IOException {
+    private void writeLine(String type, Version version, Json.Output fields, JsonGenerator out) throws IOException {
         out.writeStartObject();
         out.writeStringField("type", type);
         out.writeNumberField("epoch", version.epoch());
-        ResultWriter.writeVersion(version, out);
+        // The reader may resume on a node of release 0.7, which takes no cursor.
+        ResultWriter.writeVersion(
+                client.protocolVersion() >= Wire.RELEASE_0_8_VERSION ? version : version.withCounterpart(0), out);
         fields.writeTo(out);
         out.writeEndObject();
         out.writeRaw('\n');

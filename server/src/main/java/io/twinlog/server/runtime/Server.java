@@ -16,6 +16,7 @@ import io.twinlog.server.OpenFileBudget;
 import io.twinlog.server.activity.ActivityActions;
 import io.twinlog.server.activity.AuditActions;
 import io.twinlog.server.activity.HttpClients;
+import io.twinlog.server.activity.OrderFile;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.DiskGauge;
 import io.twinlog.server.admin.NodeStatus;
@@ -147,7 +148,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         httpClients = new HttpClients(node.activity());
         AdminHandler handlers =
                 new ActivityActions(node, loop, httpClients, new MandateActions(services, node, loop, actions));
-        node.onAdmin(new AuditActions(node, loop, handlers));
+        node.onAdmin(new AuditActions(node, loop, own(new OrderFile(settings.data())), handlers));
         diskGauge =
                 settings.data() != null && logStore instanceof RocksStore log && tableStore instanceof RocksStore rows
                         ? own(new DiskGauge(settings.data(), log, rows, workerGroup()::schema))

@@ -1,6 +1,7 @@
 package io.twinlog.server.security;
 
 import io.twinlog.ports.Caps;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.Failure;
 import java.util.ArrayList;
@@ -84,6 +85,11 @@ public final class Rights {
 
     Optional<Mandate> mandate() {
         return Optional.ofNullable(mandate);
+    }
+
+    /** A node of a release without this level cannot read them, and gives such a credential no rights at all. */
+    public int featureLevel() {
+        return mandate == null ? FeatureLevel.LOWEST_LIVE : FeatureLevel.RELEASE_0_8;
     }
 
     /** What a node may do in the name of a credential with this mandate. */

@@ -1,8 +1,8 @@
 package io.twinlog.server.security;
 
+import io.twinlog.client.socket.TokenFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -28,7 +28,8 @@ public final class RootHashes {
     }
 
     private static List<String> read(Path file) throws IOException {
-        List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+        List<String> lines = textOf(file)
+                .lines()
                 .map(String::strip)
                 .filter(line -> !line.isEmpty())
                 .distinct()
@@ -41,5 +42,13 @@ public final class RootHashes {
             throw new IOException(file + " holds " + lines.size() + " hashes; the limit is " + MOST);
         }
         return lines;
+    }
+
+    private static String textOf(Path file) throws IOException {
+        try {
+            return TokenFile.read(file);
+        } catch (UncheckedIOException unreadable) {
+            throw unreadable.getCause();
+        }
     }
 }

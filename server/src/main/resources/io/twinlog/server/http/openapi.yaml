@@ -812,7 +812,7 @@ components:
       properties:
         node: {type: string}
         ready: {type: boolean}
-        waitingFor: {type: string, description: Why this node is not ready or takes only the root token}
+        waitingFor: {type: string, description: Why this node is not ready or takes only the root token; or why writes have stopped}
         awaitedSeats: {type: array, items: {type: string}, description: The absent seats that the cluster waits for. Declaring them lost ends the wait}
         epoch: {$ref: "#/components/schemas/Count"}
         lockManager: {oneOf: [{$ref: "#/components/schemas/LockManager"}, {type: "null"}]}
@@ -1104,12 +1104,13 @@ components:
         origin: {type: [string, "null"], description: "Its version at the other site, if it was copied from there"}
     WrittenTable:
       type: object
-      required: [table, puts, deletes, keys]
+      required: [table, puts, deletes, keys, dropped]
       properties:
         table: {type: string}
         puts: {$ref: "#/components/schemas/Count"}
         deletes: {$ref: "#/components/schemas/Count"}
         keys: {type: array, items: {type: string}, description: The first ten}
+        dropped: {type: boolean, description: "The table has been dropped since, so the counts and keys are no longer known"}
     Disk:
       type: object
       required: [usedBytes, freeBytes, totalBytes, bytesByTable, flushes]

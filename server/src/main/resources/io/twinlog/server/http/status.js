@@ -51,12 +51,23 @@ function showBackups(ageSeconds, isNeeded) {
   show("backup-note", Object.entries(ageSeconds).map(([kind, seconds]) => `${kind} ${age(seconds)}`).join(", "));
 }
 
+function showSite(site) {
+  const isPaired = Boolean(site) && (Boolean(site.otherSite) || site.role !== "primary");
+  byId("site-facts").hidden = !isPaired;
+  if (!isPaired) return;
+  show("site", site.role, site.problem ? "bad" : site.role === "primary" ? "good" : "warn");
+  const notes = [Number.isFinite(site.lagMs) && `${site.lagMs.toLocaleString("en")} ms behind`, site.otherSite && `the other site is ${site.otherSite}`, site.problem];
+  show("site-note", notes.filter(Boolean).join("; "));
+}
+
 function showStatus(status) {
   const running = status.seats.filter((seat) => seat.contact === "heard");
   const up = running.filter((seat) => isUp(seat.disk) && isUp(seat.memory)).length;
   document.title = `Twinlog ${status.node}`;
   show("node", status.node + (status.replicaSource ? `, a read replica of ${status.replicaSource}` : ""));
   if (!status.ready) show("verdict", "Not ready", "bad");
+  else if (status.waitingFor) show("verdict", "Ready, but waiting", "bad");
+  else if (status.site && status.site.role !== "primary") show("verdict", `Ready, and takes no writes (${status.site.role})`, "warn");
   else if (up < status.seats.length) show("verdict", "Ready, with seats down", "warn");
   else show("verdict", "Ready", "good");
   const waiting = status.waitingFor || status.integrity.waitingFor;
@@ -77,6 +88,7 @@ function showStatus(status) {
   show("seats-up", `${running.length} of ${status.seats.length} seats running${voting}${changing}`);
   show("memory", mebibytes(status.memory.tableBytes));
   show("memory-note", `of ${mebibytes(status.memory.tableLimitBytes)}; the memory log takes ${mebibytes(status.memory.logBytes)}`);
+  showSite(status.site);
   showDisk(status.disk);
   showBackups(status.backupAgeSeconds, status.backupNeeded);
   latest = status;

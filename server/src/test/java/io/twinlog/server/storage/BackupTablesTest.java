@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.cluster.messages.RaftCodec;
@@ -77,10 +78,10 @@ class BackupTablesTest {
 
     private Path backUp(long room, Path data) throws IOException {
         makeHistory("unsettled", DROP);
-        return backUpEffects(room, data);
+        return backUpEffects(room, FeatureLevel.HIGHEST, data);
     }
 
-    private Path backUpEffects(long room, Path data) throws IOException {
+    private Path backUpEffects(long room, int level, Path data) throws IOException {
         StoreFolder folder = new StoreFolder(data.resolve("node"), StoreKind.TABLES, MEMORY_BYTES);
         folder.clean();
         Path checkpoint = folder.newScratch();
@@ -89,8 +90,7 @@ class BackupTablesTest {
             tables.checkpoint(checkpoint);
         }
         Path backup = Files.createDirectory(data.resolve("backups")).resolve("backup");
-        BackupFile.write(
-                backup, FeatureLevel.HIGHEST, new CheckpointReader(folder.withoutDroppedRows(checkpoint, room))::read);
+        BackupFile.write(backup, level, new CheckpointReader(folder.withoutDroppedRows(checkpoint, room))::read);
 
         return backup;
     }
@@ -120,7 +120,7 @@ class BackupTablesTest {
         ByteSink applied = new ByteSink();
         RaftCodec.write(new Position(lastEntry, 1), applied);
         effects.put(RestoreMark.appliedKey(), applied.writeVarLong(0).toByteArray());
-        Path backup = backUpEffects(Long.MAX_VALUE, data);
+        Path backup = backUpEffects(Long.MAX_VALUE, FeatureLevel.HIGHEST, data);
 
         Restore.from(() -> backup, data.resolve("restored"), 0, _ -> {});
 
@@ -160,6 +160,41 @@ class BackupTablesTest {
         assertThatIOException()
                 .isThrownBy(() -> Restore.from(presuming(backup, List.of(afterReset)), data.resolve("new"), 0, _ -> {}))
                 .withMessageContaining("different histories");
+    }
+
+    @Test
+    @KnownBug(journal = "an-older-release-restores-later-commits", failsWith = "the mark that release 0.7 refuses")
+    void aRestoreMarksItsFolderForTheCommitsThatItRepeats(@TempDir Path data) throws IOException {
+        makeHistory("unsettled", DROP);
+        Path backup = backUpEffects(Long.MAX_VALUE, FeatureLevel.RELEASE_0_7, data);
+        state.reset(state.applied() + 1, 1, effects);
+        apply(new DiskCommand.Register(2));
+        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
+        ByteSink writes = new ByteSink();
+        Writes.append(writes, TableRef.AUDIT_TRAIL, new Version(1, 1).toBytes(), new byte[1], null);
+        apply(new DiskCommand.Commit(2, new CallId(0, 0), new byte[0], null, writes.toByteArray()));
+        apply(new DiskCommand.Settle(2, List.of(1L), List.of(), List.of()));
+        List<byte[]> newestFirst = changeLogNewestFirst();
+        RedoRecord ofLevel7 = new RedoRecord(
+                LoggedCommit.read(new ByteSource(newestFirst.getFirst())),
+                List.of(TableWrites.newRowsOf(newestFirst.get(1))));
+        RestoreSource source = new RestoreSource() {
+            @Override
+            public Path fullBackup() {
+                return backup;
+            }
+
+            @Override
+            public void forEachCommit(Visitor visitor) throws IOException {
+                visitor.visit(ofLevel7);
+            }
+        };
+
+        Restore.from(source, data.resolve("new"), 0, _ -> {});
+
+        assertThat(DataFolder.hasFamiliesMark(data.resolve("new")))
+                .as("the mark that release 0.7 refuses")
+                .isTrue();
     }
 
     private LoggedCommit emptyCommitOfThisEpoch() {

@@ -1,6 +1,5 @@
 package io.twinlog.transactions.execute;
 
-import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.program.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ public record RunOutline(String program, List<Use> uses) {
     private static final int MOST_CHARS = 160;
     private static final int MOST_KEYS = 8;
     private static final int MOST_USES = 16;
-    private static final int MOST_KEY_CHARS = 100;
 
     /** Nothing is charged for showing a key, and a program may repeat a long one in each of its steps. */
     private static final int MOST_STEPS_WITH_KEYS = 32;
@@ -65,7 +63,9 @@ public record RunOutline(String program, List<Use> uses) {
                 add(
                         row.table().name(),
                         writes ? Kind.WRITE : Kind.READ,
-                        showsNextKey(uses) ? keyOf(row, frame) : "",
+                        showsNextKey(uses)
+                                ? ValueText.ofKey(row.table().name(), row.key().bytes(frame))
+                                : "",
                         uses);
             } else if (!rangedTable(action).isEmpty()) {
                 add(rangedTable(action), Kind.RANGE, "", uses);
@@ -75,17 +75,6 @@ public record RunOutline(String program, List<Use> uses) {
 
     private static boolean showsNextKey(List<Use> uses) {
         return uses.size() < MOST_KEYS && uses.stream().mapToInt(Use::steps).sum() < MOST_STEPS_WITH_KEYS;
-    }
-
-    /** The keys of the store's own tables can be hashes. */
-    private static String keyOf(RowAction row, CallFrame frame) {
-        if (row.table().name().startsWith("_")) {
-            return "";
-        }
-        String key = ValueText.of(Keys.decode(row.key().bytes(frame)));
-        return key.codePointCount(0, key.length()) <= MOST_KEY_CHARS
-                ? key
-                : key.substring(0, key.offsetByCodePoints(0, MOST_KEY_CHARS)) + "...";
     }
 
     private static void add(String table, Kind kind, String key, List<Use> uses) {

@@ -4,12 +4,14 @@ import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.node.leader.ChangeRetention;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.node.watches.AuditReads;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
@@ -223,5 +225,47 @@ class AuditTrailTest extends EngineScenario {
         assertThat(trail).map(AuditTrailTest::describe).contains("add user beta-1");
         assertThat(trail).filteredOn(entry -> entry.credential().equals("acme")).hasSize(flood + 1);
         assertThat(queue.hasRoomForChangeBy("acme")).isTrue();
+    }
+
+    @Test
+    void aDroppedTablesCommitSaysThatItsCountsAreGone() {
+        await(increment(db, "a", DISK));
+        assertThat(trail().getLast().tables()).singleElement().matches(table -> !table.dropped());
+        await(db.tables().dropAsync(DISK));
+
+        assertThat(trail().stream().flatMap(entry -> entry.tables().stream()))
+                .singleElement()
+                .matches(AuditEntry.Written::dropped);
+    }
+
+    @Test
+    void aTablesEntriesHaveItsDraftsAndNoNamesake() {
+        String draft = Drafts.nameFor("orders", 7);
+        create(counters(diskTable(draft)));
+        await(increment(db, "a", draft));
+        queueOf(manager()).addAction("ada", "", new AuditWords("set credential", "orders: read:x"), "");
+
+        assertThat(trail())
+                .filteredOn(entry -> entry.concerns("orders"))
+                .map(AuditEntry::action)
+                .containsExactly("create table", "commit");
+    }
+
+    @Test
+    @KnownBug(journal = "a-note-ends-with-its-node", failsWith = "the refusal's entry")
+    void aRefusalOutlastsItsNode() {
+        SimulatedNode witness = follower();
+        cluster.isolate(List.of(witness));
+        queueOf(witness).addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
+        cluster.runFor(SECOND);
+        witness.kill();
+        cluster.heal();
+        witness.start();
+        cluster.awaitReady(cluster.nodes());
+
+        assertThat(trail())
+                .as("the refusal's entry")
+                .map(AuditEntry::credential)
+                .contains("eve");
     }
 }

@@ -11,9 +11,11 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
+import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.replica.EngineStatus;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
@@ -166,6 +168,30 @@ class LockingTest extends EngineScenario {
         }
 
         assertFails(open.tx().getAsync(MEMORY, id("a")), ErrorCode.CONFLICT, "time limit");
+    }
+
+    @Test
+    void theListOfLocksHasNoValueNoKeyOfTheStoresTablesAndNoLongKey() {
+        for (String table : List.of("cards", "_secrets")) {
+            await(db.tables()
+                    .createAsync(TableBuilder.diskTable(table)
+                            .key("id", ColumnType.STRING)
+                            .column("number", ColumnType.STRING)
+                            .build()));
+        }
+        await(db.tables().createIndexAsync("cards", new IndexDefinition("by_number", List.of("number"), true)));
+        hangFlushes(FOR_EVER);
+        var _ = db.runAsync(steps(steps -> {
+            steps.put("cards", id("k".repeat(150)).and("number", "4111"));
+            steps.put("_secrets", id("hash"));
+        }));
+        cluster.runFor(SECOND / 10);
+
+        assertThat(manager().node().engine().inspect().locks(100))
+                .filteredOn(lock -> !lock.table().startsWith("("))
+                .map(lock -> lock.table() + ":" + lock.key())
+                .contains("cards (by_number):", "_secrets:", "cards:\"" + "k".repeat(99) + "...")
+                .noneMatch(line -> line.contains("4111") || line.contains("hash"));
     }
 
     @Test
