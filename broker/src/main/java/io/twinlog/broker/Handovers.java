@@ -76,7 +76,7 @@ final class Handovers {
             inherited = hasLapsed.thenCompose(lapsed -> (!elsewhere.isEmpty() || writes() != writesBefore
                             ? db.reads()
                                     .getAsync(Sessions.tableOf(tables), with("client", clientId))
-                                    .thenApply(row -> row.map(found -> receiptsIn(found, db.clusterId()))
+                                    .thenApply(row -> row.map(found -> receiptsIn(found, History.of(db)))
                                             .orElse(""))
                             : CompletableFuture.completedFuture(admitted))
                     .thenApply(text -> {
@@ -159,12 +159,12 @@ final class Handovers {
      * Those from before a restore count for none, since the backup may lack their release. So does text that no broker can have
      * written, so that it locks no device out.
      */
-    static String receiptsIn(Row session, long clusterId) {
+    static String receiptsIn(Row session, History present) {
         String text = Rows.text(session, "receipts");
         if (text == null
                 || text.isEmpty()
                 || Moment.parse(Rows.text(session, "receiptsAt"))
-                        .filter(leftAt -> leftAt.cluster() == clusterId)
+                        .filter(present::has)
                         .isEmpty()) {
             return "";
         }

@@ -82,7 +82,7 @@ public final class SessionClaim {
         var found = Sessions.rowIn(admitted.result());
         this.row = found.map(its -> Sessions.holdersIn(its, table.clusterId)).orElse(Holders.NONE);
         this.receiptsInRow =
-                found.map(its -> Handovers.receiptsIn(its, table.clusterId)).orElse("");
+                found.map(its -> Handovers.receiptsIn(its, present)).orElse("");
     }
 
     /**
