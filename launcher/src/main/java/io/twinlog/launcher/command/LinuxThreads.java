@@ -10,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -109,16 +110,18 @@ final class LinuxThreads implements ThreadTuner.Scheduler {
     private static boolean setNiceness(int thread, int niceness) {
         try (Arena arena = Arena.ofConfined()) {
             // A struct sched_attr: its size, the policy, no flags, the niceness, no real-time priority, and the slice.
-            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            attributes
-                    .asByteBuffer()
+            // It is copied in whole. A ByteBuffer over native memory would undo all compiled code that uses any buffer.
+            byte[] struct = ByteBuffer.allocate(ATTRIBUTES_BYTES)
                     .order(ByteOrder.nativeOrder())
                     .putInt(ATTRIBUTES_BYTES)
                     .putInt(SCHED_BATCH)
                     .putLong(0)
                     .putInt(niceness)
                     .putInt(0)
-                    .putLong(SLICE_NANOS);
+                    .putLong(SLICE_NANOS)
+                    .array();
+            MemorySegment attributes =
+                    arena.allocate(ATTRIBUTES_BYTES, Long.BYTES).copyFrom(MemorySegment.ofArray(struct));
             return call("syscall", SCHED_SETATTR, thread, attributes.address()) == 0;
         }
     }

@@ -78,7 +78,9 @@ public final class Server implements NodeHandle, AutoCloseable {
     private final HttpClients httpClients;
     private final @Nullable DiskGauge diskGauge;
     private @Nullable HttpServer http;
-    private volatile boolean leads;
+    /** Zero unless it leads. Testing that in {@link #pass} would undo the loop's compiled code at a takeover. */
+    private volatile long leadership;
+
     private volatile boolean heir;
 
     /**
@@ -154,17 +156,17 @@ public final class Server implements NodeHandle, AutoCloseable {
                         ? own(new DiskGauge(settings.data(), log, rows, workerGroup()::schema))
                         : null;
         port = own(new SeatPort(loop, peers, workers, guard, new KnownNodes(node.cluster(), clients)));
-        port.paceHandshakes(background(), () -> leads || heir);
+        port.paceHandshakes(background(), () -> leadership != 0 || heir);
         port.listen(settings.listen());
         workers.start(peers.flushingAfter(this::pass));
         own(security).start(new SecurityWatch.Hooks(this, peers::probe, credentials::replaceRoot, onBug));
-        own(new SuccessorWarmup(node, loop, SystemClock::new, background(), () -> leads));
+        own(new SuccessorWarmup(node, loop, SystemClock::new, new JavaHeap(), background(), () -> leadership != 0));
         own(this::stopWorking);
     }
 
     private long pass() {
         long wait = node.poll();
-        leads = node.cluster().leadership() != 0;
+        leadership = node.cluster().leadership();
         heir = node.isHeir();
         return wait;
     }

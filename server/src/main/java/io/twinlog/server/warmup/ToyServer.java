@@ -4,7 +4,9 @@ import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.Seat;
 import io.twinlog.node.Node;
 import io.twinlog.node.NodeSettings;
+import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.ports.Clock;
+import io.twinlog.ports.HeapGauge;
 import io.twinlog.ports.Ports;
 import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Tokens;
@@ -31,10 +33,14 @@ final class ToyServer implements AutoCloseable {
     private static final int MOST_WORKERS = 3;
     private static final int MOST_CLIENTS = 64;
     private static final int WINDOW_BYTES = 2 << 20;
+    private static final int DISK_ROW_BYTES = 256 << 10;
+    private static final int PENDING_BYTES = 512 << 10;
 
     /** The toy nodes run code that is not yet compiled, and must not take that for a failure. */
     private static final ClusterSettings.Timing PATIENT =
             new ClusterSettings.Timing(Duration.ofSeconds(1), Duration.ofMinutes(1));
+
+    private static final EngineSettings BUDGETS = cramped(WarmupCluster.BUDGETS);
 
     private final String name;
     private final Loop loop;
@@ -54,6 +60,21 @@ final class ToyServer implements AutoCloseable {
         port = new SeatPort(loop, peers, threads, guard, () -> "");
     }
 
+    /** As after a real failover, some reads must miss the cache, and some calls must wait for room in the log. */
+    private static EngineSettings cramped(EngineSettings usual) {
+        return new EngineSettings(
+                usual.sharedBytes(),
+                usual.tableBytes(),
+                DISK_ROW_BYTES,
+                usual.historyBytes(),
+                DISK_ROW_BYTES,
+                PENDING_BYTES,
+                usual.batchBytes(),
+                usual.copyPartBytes(),
+                usual.sessionTimeout(),
+                usual.unlentBytes());
+    }
+
     /** Takes a free port on the loopback address. */
     Seat listen() {
         InetAddress loopback = InetAddress.getLoopbackAddress();
@@ -65,13 +86,14 @@ final class ToyServer implements AutoCloseable {
         }
     }
 
-    void start(List<Seat> seats, Clock clock) {
+    void start(List<Seat> seats, Clock clock, HeapGauge heap) {
         ClusterSettings cluster = ClusterSettings.defaults(name, seats)
                 .with(PATIENT)
                 .with(ClusterSettings.Links.DEFAULT.withDelivery(name))
                 .with(ClusterSettings.Sizes.DEFAULT.withWindowBytes(WINDOW_BYTES));
-        Ports ports = new Ports(clock, new SplittableRandom(), peers, new ScratchStore(loop), new ScratchStore(loop));
-        Node made = new Node(new NodeSettings(cluster, WarmupCluster.BUDGETS), ports, threads);
+        Ports ports =
+                new Ports(clock, new SplittableRandom(), peers, new ScratchStore(loop), new ScratchStore(loop), heap);
+        Node made = new Node(new NodeSettings(cluster, BUDGETS), ports, threads);
         node = made;
         peers.deliverTo(made.peers());
         threads.assignTo(made.workers());

@@ -6,6 +6,7 @@ import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.cluster.Seat;
 import io.twinlog.ports.Clock;
+import io.twinlog.ports.HeapGauge;
 import io.twinlog.protocol.LeaseId;
 import io.twinlog.server.security.Tokens;
 import io.twinlog.server.transport.BackgroundShare;
@@ -30,7 +31,9 @@ final class WarmupLoad implements AutoCloseable {
     /** Each leads for a while, and sends its entries in the way that it is named after. */
     private static final List<String> DELIVERIES = List.of("auto", "direct", "rotating");
 
-    private static final int CALLERS = 6;
+    /** More than a toy node has workers, so that some batches hold the calls of several. */
+    private static final int CALLERS = 16;
+
     private static final int ENROLMENTS = 500;
     private static final int LARGEST_BURST = 256;
     private static final int OPEN_BURSTS = 8;
@@ -51,22 +54,24 @@ final class WarmupLoad implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
     private final Supplier<Clock> clocks;
+    private final HeapGauge heap;
     private final BooleanSupplier isWanted;
     private final BackgroundShare.Job job;
     private volatile @Nullable Throwable bug;
 
     /** @param isWanted the warm-up is broken off as soon as this is false */
-    WarmupLoad(Supplier<Clock> clocks, BackgroundShare.Job job, BooleanSupplier isWanted) {
+    WarmupLoad(Supplier<Clock> clocks, HeapGauge heap, BackgroundShare.Job job, BooleanSupplier isWanted) {
         this.job = job;
         this.isWanted = isWanted;
         this.clocks = clocks;
+        this.heap = heap;
         DELIVERIES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
     }
 
     /** Returns how many calls it made, which is fewer if it was broken off. */
     int run(int calls) {
         servers.forEach(server -> seats.add(server.listen()));
-        servers.forEach(server -> server.start(seats, clocks.get()));
+        servers.forEach(server -> server.start(seats, clocks.get(), heap));
         Twinlog first = connect();
         WarmupTraffic.tables().forEach(first.tables()::create);
         var _ = first.leases().hold(RENEWED_LEASE_TTL, _ -> {});

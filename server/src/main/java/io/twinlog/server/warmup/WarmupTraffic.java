@@ -57,7 +57,8 @@ final class WarmupTraffic {
             new Kind(5, WarmupTraffic::enrol),
             new Kind(450, WarmupTraffic::claim),
             new Kind(250, WarmupTraffic::release),
-            new Kind(165, WarmupTraffic::annotate),
+            new Kind(85, WarmupTraffic::annotate),
+            new Kind(80, WarmupTraffic::subscribe),
             new Kind(30, WarmupTraffic::browse),
             new Kind(100, WarmupTraffic::count));
 
@@ -87,6 +88,7 @@ final class WarmupTraffic {
                                 .column("revision", INT64)
                                 .column("note", BYTES)
                                 .column("on", BOOL),
+                        diskTable("rights").key("name", STRING).column("note", BYTES),
                         memoryTable("claims")
                                 .key("name", STRING)
                                 .column("owner", BYTES)
@@ -119,13 +121,15 @@ final class WarmupTraffic {
 
     private static void enrol(Steps steps) {
         steps.upsert("users", with("name", USER).and("on", ENABLED).and("note", NOTE));
+        steps.put("rights", with("name", USER).and("note", NOTE));
         steps.put("counts", with("name", USER).and("count", 0));
         steps.add("counts", with("name", USER), "count", value(1));
     }
 
     private static void claim(Steps steps) {
         RowStep user = steps.get("users", with("name", USER)).quiet();
-        steps.when(all(user.found(), equal(user.column("on"), value(true))), () -> {
+        RowStep rights = steps.get("rights", with("name", USER)).quiet();
+        steps.when(all(user.found(), rights.found(), equal(user.column("on"), value(true))), () -> {
             RowStep last = steps.put(
                             "claims", with("name", NAME).and("owner", OWNER).and("at", NUMBER))
                     .lease(LEASE);
@@ -153,6 +157,15 @@ final class WarmupTraffic {
         RowStep claim = steps.get("claims", with("name", NAME)).quiet();
         Columns topic = with("owner", claim.column("owner")).and("topic", USER).and("on", true);
         steps.when(claim.found(), () -> steps.put("topics", topic).lease(LEASE));
+    }
+
+    /** Its key has two columns, and both are known before it runs. */
+    private static void subscribe(Steps steps) {
+        RowStep claim = steps.get("claims", with("name", NAME)).quiet();
+        Columns topic = with("owner", OWNER).and("topic", USER).and("on", true);
+        steps.when(
+                equal(claim.column("owner"), OWNER),
+                () -> steps.put("topics", topic).lease(LEASE));
     }
 
     /** No cache holds a range, so this call waits for the disk. */

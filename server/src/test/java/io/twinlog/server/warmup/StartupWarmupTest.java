@@ -2,6 +2,7 @@ package io.twinlog.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.ports.HeapGauge;
 import io.twinlog.server.runtime.SystemClock;
 import io.twinlog.server.transport.BackgroundShare;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +14,8 @@ class StartupWarmupTest {
 
     @Test
     void everyCallOfTheDrillCommits() {
-        try (WarmupLoad drill =
-                new WarmupLoad(SystemClock::new, all.newJob(BackgroundShare.Work.WARM_UP), () -> true)) {
+        try (WarmupLoad drill = new WarmupLoad(
+                SystemClock::new, HeapGauge.NONE, all.newJob(BackgroundShare.Work.WARM_UP), () -> true)) {
             assertThat(drill.run(5_000)).isGreaterThanOrEqualTo(5_000);
         }
     }
@@ -23,7 +24,10 @@ class StartupWarmupTest {
     void aDrillEndsOnceItIsNotWanted() {
         AtomicInteger asked = new AtomicInteger();
         try (WarmupLoad drill = new WarmupLoad(
-                SystemClock::new, all.newJob(BackgroundShare.Work.WARM_UP), () -> asked.incrementAndGet() < 3)) {
+                SystemClock::new,
+                HeapGauge.NONE,
+                all.newJob(BackgroundShare.Work.WARM_UP),
+                () -> asked.incrementAndGet() < 3)) {
             assertThat(drill.run(Integer.MAX_VALUE)).isBetween(1, 5_000);
         }
     }
@@ -34,7 +38,8 @@ class StartupWarmupTest {
         BackgroundShare.Job job = new BackgroundShare(() -> 0).newJob(BackgroundShare.Work.WARM_UP);
         job.charge(TimeUnit.SECONDS.toNanos(1));
         AtomicInteger asked = new AtomicInteger();
-        try (WarmupLoad drill = new WarmupLoad(SystemClock::new, job, () -> asked.incrementAndGet() < 100)) {
+        try (WarmupLoad drill =
+                new WarmupLoad(SystemClock::new, HeapGauge.NONE, job, () -> asked.incrementAndGet() < 100)) {
             assertThat(drill.run(Integer.MAX_VALUE)).as("one burst").isBetween(1, 256);
         }
     }

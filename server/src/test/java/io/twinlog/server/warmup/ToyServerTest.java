@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.cluster.Seat;
+import io.twinlog.ports.HeapGauge;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.runtime.SystemClock;
 import io.twinlog.server.security.Tokens;
@@ -19,7 +20,7 @@ class ToyServerTest {
         String token = Tokens.generate();
         try (ToyServer server = new ToyServer("auto", token, _ -> {})) {
             Seat seat = server.listen();
-            server.start(List.of(seat), new SystemClock());
+            server.start(List.of(seat), new SystemClock(), HeapGauge.NONE);
             assertThat(Address.parse(seat.address()).resolve().getAddress().isLoopbackAddress())
                     .isTrue();
             try (Twinlog own = Twinlog.options(List.of(seat.address()))
