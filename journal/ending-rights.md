@@ -18,7 +18,7 @@ Users' own programs write the table of users with plain puts, and a row has no v
 A ticket can be a month old, and the log lasts a day at most. So the agent renews all tickets in rounds of ten minutes, by the `rights` event that adapters already know.
 
 A first draft read the log once, from the oldest ticket. But a gap jumps to the present, and does not say where the log begins, so one stale ticket would have closed every device. After a gap, `UserHistory` now halves the waiting versions.
-When the log cannot tell, the device is closed: that costs it a login, and the other answer could be wrong. Tickets of 0.7.0 are the exception, since they were never renewed, and an upgrade would close nearly all.
+When the log cannot tell, the device is closed: that costs it a login, and the other answer could be wrong. Tickets of 0.7.0 are the exception, since they were never renewed, and an upgrade would close nearly all. [That exception ended](bugs/an-old-ticket-passes-unchecked.md) in 0.9.0.
 
 A resumption waits for the next poll of the log, which comes ten times a second. With a thousand open at a time, a new agent resumed 50,000 devices in 6.8, 6.9 and 6.7 s, and that of 0.7.0 in 3.0, 4.2 and 4.6 s. They ran alternately, at a load of 70 on 32 cores. The devices stay connected meanwhile.
 That was because each asked the log about all changes up to its own read of the user. But the broker's watch tells of every loss since the last one that it brought, so the log is now needed only up to there, and a wave waits for one poll. In three alternating runs on eight busy cores, 50,000 then took 5.0, 6.5 and 4.4 s, against 8.9, 7.4 and 7.0 s before, and 6.2, 7.2 and 5.9 s with 0.7.0.

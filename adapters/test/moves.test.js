@@ -426,6 +426,14 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     });
   }
 
+  test("is heard if it has forgotten its message and leaves at once", { todo: "a known bug" }, async () => {
+    const heard = await listen("hasty", "other");
+    await (await RawDevice.connect(brokers.memory.port, "hasty")).publish("hasty", "same");
+    await (await RawDevice.connect(brokers.other.port, "hasty")).subscribe("prices");
+    await (await RawDevice.connect(brokers.other.port, "hasty")).publish("hasty", "same", true);
+    assert.deepEqual(await heard(), ["same"]);
+  });
+
   test("has a message delivered once, though its broker was stopped", async () => {
     await startAedes("stopped");
     const heard = await listen("parting", "other");
@@ -464,18 +472,26 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     assert.deepEqual(await heard(), ["once"]);
   });
 
-  test("is heard though a restore has undone the clean start that ended its numbers", async () => {
+  test("is heard though a restore has undone the clean start that ended its numbers", async (t) => {
     const { port } = brokers.memory;
-    const first = await RawDevice.connect(port, "undone");
-    await first.publish("undone", "same");
-    first.leave();
+    const ids = ["undone", "undone-and-lost"];
+    for (const id of ids) {
+      const first = await RawDevice.connect(port, id);
+      await first.publish(id, "same");
+      first.leave();
+    }
     await until(async () => (await site.brokersOf("undone")).length === 0);
     await site.twinlog("backup --to backup");
-    await (await site.connectPatiently(brokers.other.port, "undone")).endAsync();
+    for (const id of ids) await (await site.connectPatiently(brokers.other.port, id)).endAsync();
     await until(async () => (await site.brokersOf("undone")).length === 0);
     await site.restore("backup");
-    const heard = await listen("undone", "memory");
-    await (await RawDevice.connect(port, "undone")).publish("undone", "same");
-    assert.deepEqual(await heard(), ["same"]);
+    /** @type {(id: string, dup: boolean) => Promise<void>} */
+    const assertHeard = async (id, dup) => {
+      const heard = await listen(id, "memory");
+      await (await RawDevice.connect(port, id)).publish(id, "same", dup);
+      assert.deepEqual(await heard(), ["same"]);
+    };
+    await assertHeard(ids[0], false);
+    await t.test("also if its first try is lost", { todo: "a known bug" }, () => assertHeard(ids[1], true));
   });
 });

@@ -60,7 +60,9 @@ describe("A session that Aedes stored without the adapter", { timeout: 600_000 }
   before(async () => {
     await site.up(1);
     await Promise.all(
-      ["other", "listed", "replaced", "restored", "memory", "late"].map((name) => site.startAgent(name)),
+      ["other", "listed", "replaced", "restored", "memory", "unlisted", "joiner", "late"].map((name) =>
+        site.startAgent(name),
+      ),
     );
     await site.twinlog("users import - --format artemis", "ada=key\nbob=key\n");
     other = await adapt(await startPlain(), "other");
@@ -116,6 +118,30 @@ describe("A session that Aedes stored without the adapter", { timeout: 600_000 }
     await assertRefused([other, broker], "young");
     await site.connectPatiently(other.port, "unheard-of", { username: "bob" });
     await assertKept(broker, "young");
+  });
+
+  test("keeps its messages if it may have replaced an ended one, in a store that cannot be listed", async () => {
+    await site.twinlog("sessions assign --user ada --prefix unsure");
+    const broker = await startPlain();
+    await store(broker, "unsure");
+    /** @type {string[]} */
+    const setAside = [];
+    broker.on("undelivered", (/** @type {any} */ { payload }) => setAside.push(`${payload}`));
+    await adapt(broker, "unlisted");
+    await (await site.connectPatiently(other.port, "unsure")).endAsync();
+    const { hadSession } = await site.connectPatiently(broker.port, "unsure", { clean: false });
+    await broker.stop();
+    await site.twinlog("sessions forget unlisted");
+    assert.deepEqual([hadSession, setAside], [false, ["kept"]]);
+  });
+
+  test("is ended by a clean start from before its broker joined", { todo: "a known bug" }, async () => {
+    await site.twinlog("sessions assign --user ada --prefix early");
+    const broker = await startPlain(await site.startRedis());
+    await store(broker, "early");
+    await (await site.connectPatiently(other.port, "early")).endAsync();
+    await adapt(broker, "joiner");
+    assert.equal((await site.connectPatiently(broker.port, "early", { clean: false })).hadSession, false);
   });
 
   test("goes to nobody though its store cannot be listed, and new IDs wait only while its broker is down", async () => {

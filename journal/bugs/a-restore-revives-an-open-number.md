@@ -11,6 +11,6 @@ After a restore those decide, and any other message frees its number. A first fi
 
 **Cost.** That of the digests.
 
-**Limits.** A new message that has the open one's number, topic and payload, and whose first try was lost, is taken for a repeat. The broker gets the same bytes in both cases, and the restore has erased the only record that tells them apart.
+**Still open.** A new message that has the open one's number, topic and payload, and whose first try was lost, is taken for a repeat. The broker gets the same bytes in both cases, and the restore has erased the only record that tells them apart.
 
-**Tests.** `MovingDevicesTest.aNumberThatARestoreHasRevivedDropsNoNewMessage`, `norOneWhoseFirstTryWasLost`, `aRepeatArrivesOnceThoughTheBackupLacksItsReceipt`, and "is heard though a restore has undone the clean start that ended its numbers" in `moves.test.js`.
+**Tests.** `MovingDevicesTest.aNumberThatARestoreHasRevivedDropsNoNewMessage`, `norOneWhoseFirstTryWasLost`, `aRepeatArrivesOnceThoughTheBackupLacksItsReceipt`, and "is heard though a restore has undone the clean start that ended its numbers" in `moves.test.js`, whose part "also if its first try is lost" is expected to fail.

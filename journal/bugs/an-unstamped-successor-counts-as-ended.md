@@ -8,6 +8,6 @@
 
 **Cost.** One write to the store for each older session, once.
 
-**What no fix can do.** If a store cannot be listed, its first session gets no stamp before the device comes. A history in which the device replaced it without the adapter, and one in which it did not, then leave the same store and tables. The session counts as ended, and the adapter warns of such a store.
+**What no fix can do.** If a store cannot be listed, its first session gets no stamp before the device comes. A history in which the device replaced it without the adapter, and one in which it did not, then leave the same store and tables. So it cannot be resumed, and the device is told so. Until 0.9.0 its messages were destroyed too. They are now set aside.
 
 **Test.** `SessionsTest.aLaterSessionThatBeganWithoutTwinlogOutlivesTheEndOfItsPredecessor`; `SessionOwnersTest` on Artemis; `adapters/test/older-sessions.test.js`.

@@ -80,6 +80,19 @@ export class Backlogs {
     this.#waiting.set(client, byKey(filters.length === 0 ? unwanted : []));
   }
 
+  /**
+   * For a session that is about to be discarded, and may be a later one than the clean start has ended.
+   * @param {string} id
+   */
+  async setAllAside(id) {
+    const messages = (await this.#writes.wholeQueue(id)).filter(({ cmd }) => cmd !== "pubrel");
+    await this.#undelivered.setAside(
+      id,
+      [...byKey(messages).values()],
+      "whose session has no stamp to say if it has ended",
+    );
+  }
+
   /** Call it when a session has ended. @param {string} id */
   forget(id) {
     return this.#sent.forget(id);

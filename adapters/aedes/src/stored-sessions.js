@@ -96,6 +96,7 @@ export class StoredSessions {
     const isEnded = isLost || verdict.fate === "ended";
     await this.#closeAll(id);
     requireStillWanted();
+    if (isEnded && unstamped && !client.clean) await this.#backlogs.setAllAside(id);
     if (isEnded) await writes.discard(id, stamp, requireStillWanted);
     if (isEnded || (client.clean && stamp)) await Promise.all([this.#backlogs.forget(id), this.receipts.forget(id)]);
     if (!client.clean) {

@@ -26,6 +26,7 @@ export interface Adapter {
 
 /**
  * Makes Twinlog decide who connects to the broker, and to which topics. Call it before the broker serves clients, and after
- * setting any hooks of your own: those run first, and a client must pass both. It ends when the broker is closed.
+ * setting any hooks of your own: those run first, and a client must pass both. It ends when the broker is closed, and
+ * `close` then waits until Twinlog has the devices' open messages of QoS 2.
  */
 export function useTwinlog(broker: Aedes, options: Options): Adapter;

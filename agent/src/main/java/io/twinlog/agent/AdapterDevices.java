@@ -48,6 +48,9 @@ final class AdapterDevices {
     private long lastAdmission;
     private int version = BrokerVersions.UNNAMED;
 
+    /** Set once an adapter of an earlier version has had a device. */
+    private @Nullable Runnable forgetOlder;
+
     AdapterDevices(AdapterLink link, Broker broker, TicketKey ticketKey, OpenConnections everyones) {
         this.link = link;
         this.broker = broker;
@@ -136,6 +139,7 @@ final class AdapterDevices {
     }
 
     void releaseAll() {
+        Optional.ofNullable(forgetOlder).ifPresent(Runnable::run);
         admissions.clear();
         List.copyOf(devices).forEach(device -> {
             device.noteEnd(Cause.BROKER_STOPPED);
@@ -169,6 +173,9 @@ final class AdapterDevices {
         CompletableFuture<Tickets> tickets = ticketKey.tickets();
         Consumer<Tickets> begin = known -> {
             if (link.isOpen()) {
+                if (version < BrokerVersions.CURRENT && forgetOlder == null) {
+                    forgetOlder = broker.noteOlderAdapter();
+                }
                 action.accept(new Device(known, sharesTopics));
             }
         };

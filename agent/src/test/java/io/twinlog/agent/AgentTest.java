@@ -354,6 +354,20 @@ class AgentTest {
     }
 
     @Test
+    void theLastStepOfAnUpgradeSeesAnOlderAdapterUntilItHasGone() throws IOException {
+        stop();
+        startAs("mixed");
+        ask(admit("behind", "ada"));
+        assertThat(Waiting.until(() -> BrokerVersions.olderBrokers(db, "mqtt").contains("mixed"), PATIENCE))
+                .isTrue();
+
+        socket.close();
+
+        assertThat(Waiting.until(() -> !BrokerVersions.olderBrokers(db, "mqtt").contains("mixed"), PATIENCE))
+                .isTrue();
+    }
+
+    @Test
     void anEmptyClientIdIsRefused() throws IOException {
         assertThat(ask(admit("", "ada")).at("/error/reason").asText()).isEqualTo("bad_id");
     }

@@ -243,6 +243,11 @@ public final class Broker implements AutoCloseable {
         return versions;
     }
 
+    /** Has {@code twinlog brokers finish-upgrade} name this broker, until the result is run. */
+    public Runnable noteOlderAdapter() {
+        return questions.noteOlderAdapter();
+    }
+
     public Endings endings() {
         return endings;
     }

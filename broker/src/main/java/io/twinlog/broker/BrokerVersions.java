@@ -16,6 +16,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -52,13 +53,15 @@ public final class BrokerVersions {
                 .build();
     }
 
-    /** The brokers before version 8 that have a device connected. It blocks. */
+    /** The brokers before version 8 that have a device connected, and the agents whose older adapters have had one. It blocks. */
     public static SortedSet<String> olderBrokers(Twinlog db, String tables) {
-        return db.reads()
+        NavigableSet<String> older = db.reads()
                 .list(Scan.of(Devices.tableOf(tables)))
                 .filter(row -> Rows.has(row, Device.FORMER_CONNECTED_AT))
                 .map(row -> Device.of(row).broker())
                 .collect(Collectors.toCollection(TreeSet::new));
+        Questions.withOlderAdapters(db, tables).forEach(older::add);
+        return older;
     }
 
     /** From now on, nothing older than this release admits a device. It blocks, and may be repeated. */

@@ -194,6 +194,21 @@ record Holders(
                 last);
     }
 
+    /** Like {@link #without}, but if the broker does have a session, it must discard that. It could not tell whose that is. */
+    Holders afterGivingUpOn(String broker) {
+        Holders rest = without(broker);
+        return new Holders(
+                rest.current,
+                plus(rest.stale, Set.of(item(broker))),
+                rest.stamped,
+                rest.user,
+                rest.isHeir,
+                rest.finding,
+                begunAt,
+                cleanStarts,
+                last);
+    }
+
     /**
      * After a clean start on one of the brokers that share a store. Those stay listed, since the client may yet leave before their
      * session is discarded.

@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ final class Questions {
     /** As the asker, it is in the row that says that a broker answers. As the broker, in those that say who has in this epoch. */
     private static final String NOBODY = "";
 
+    /** As the asker, it is in the row that says that a broker has an adapter of an earlier version. */
+    private static final String OLDER_ADAPTER = "older adapter";
+
     private static final long FIRST_LOOK_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
@@ -51,6 +56,7 @@ final class Questions {
     private final Broker broker;
     private final String table;
     private final AtomicLong asked = new AtomicLong();
+    private final AtomicInteger olderAdapters = new AtomicInteger();
     private volatile Runnable announce = () -> {};
 
     // Guarded by this object.
@@ -82,6 +88,25 @@ final class Questions {
             }
         });
         return isAlive;
+    }
+
+    /** The live brokers that have said so. It blocks. */
+    static Stream<String> withOlderAdapters(Twinlog db, String tables) {
+        return db.reads()
+                .list(Scan.of(definition(tables).name()))
+                .filter(row -> row.getString("asker").equals(OLDER_ADAPTER)
+                        && !row.getString("broker").equals(NOBODY))
+                .map(row -> row.getString("broker"));
+    }
+
+    /** @return takes it back */
+    Runnable noteOlderAdapter() {
+        olderAdapters.incrementAndGet();
+        announce.run();
+        return () -> {
+            olderAdapters.decrementAndGet();
+            announce.run();
+        };
     }
 
     /** Has the other broker's earlier connections of the ID leave their {@linkplain Handovers receipts}. */
@@ -197,6 +222,11 @@ final class Questions {
         noteEpoch(db, lease);
         steps.put(table, keyOf(broker.name(), NOBODY)).lease(lease);
         steps.put(table, keyOf(NOBODY, broker.name()));
+        if (olderAdapters.get() > 0) {
+            steps.put(table, keyOf(broker.name(), OLDER_ADAPTER)).lease(lease);
+        } else {
+            steps.delete(table, keyOf(broker.name(), OLDER_ADAPTER));
+        }
         return db.runAsync(steps).thenApply(written -> true);
     }
 

@@ -21,6 +21,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Condition;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -177,20 +178,29 @@ public record SessionStores(Twinlog db, String tables) {
     }
 
     /**
-     * Takes a broker whose sessions are gone for good out of all records, which frees their client IDs. It blocks, and reads every row
-     * of the table of sessions.
+     * Takes a broker whose sessions are gone for good out of all records, which frees their client IDs. One that keeps no stamps
+     * stays marked, in case it has them after all. It blocks, and reads every row of the table of sessions.
      *
      * @return the number of sessions that it had, or nothing if no record names it
      */
     public OptionalLong forget(String broker) {
         SessionRows rows = new SessionRows(db, tables);
-        List<String> listed = new ArrayList<>();
+        Map<String, Holders> found = new LinkedHashMap<>();
         db.reads()
                 .list(Scan.of(rows.table()))
                 .filter(row -> rows.holdersIn(row).has(broker))
-                .forEach(row -> listed.add(row.getString("client")));
-        var unused =
-                db.threads().await(() -> rows.change(listed, (clientId, row) -> row.without(broker), Runnable::run));
+                .forEach(row -> found.put(row.getString("client"), rows.holdersIn(row)));
+        boolean keepsStamps = found.values().stream().anyMatch(row -> row.isStampedOn(broker));
+        Predicate<String> isErased = clientId -> keepsStamps || clientId.equals(UnlistedSessions.ANY_CLIENT);
+        found.entrySet()
+                .removeIf(
+                        each -> !isErased.test(each.getKey()) && each.getValue().isStaleOn(broker));
+        List<String> listed = List.copyOf(found.keySet());
+        var unused = db.threads()
+                .await(() -> rows.change(
+                        listed,
+                        (clientId, row) -> isErased.test(clientId) ? row.without(broker) : row.afterGivingUpOn(broker),
+                        Runnable::run));
         return db.delete(table(), with("broker", broker)).isEmpty() && listed.isEmpty()
                 ? OptionalLong.empty()
                 : OptionalLong.of(listed.stream()

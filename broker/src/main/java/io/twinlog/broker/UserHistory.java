@@ -46,8 +46,7 @@ final class UserHistory {
     }
 
     /**
-     * Why it has ended, if it has. So it has if the log no longer goes back far enough to tell. Release 0.7 never renewed a ticket, so most of its tickets are
-     * older than the log, and pass then.
+     * Why it has ended, if it has. So it has if the log no longer goes back far enough to tell.
      *
      * @param until later changes reach the connection as news
      */
@@ -58,7 +57,7 @@ final class UserHistory {
                                 .anyMatch(loss -> loss.version().compareTo(since) > 0
                                         && loss.ends(connection.standing().clientId(), connection.hashFingerprint())))
                         .map(hasLost -> Optional.of(Cause.USER_CHANGED).filter(cause -> hasLost))
-                        .orElse(Optional.of(Cause.USER_IN_DOUBT).filter(cause -> connection.userVersion() != null)));
+                        .orElse(Optional.of(Cause.USER_IN_DOUBT)));
     }
 
     static Version sinceOf(Resumption connection) {

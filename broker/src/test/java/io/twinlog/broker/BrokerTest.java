@@ -11,6 +11,7 @@ import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.broker.policy.TopicPattern;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
@@ -580,16 +581,16 @@ class BrokerTest {
     }
 
     @Test
-    void aClientThatLeavesAfterItHasTakenItsIdHasClosedTheOwner() {
+    @KnownBug(journal = "a-client-that-fails-after-taking-its-id-has-displaced", failsWith = "who has the ID")
+    void aClientThatIsRefusedAfterItHasTakenItsIdDisplacesNobody() {
         Broker home = broker("home");
-        Client owner = admit(home, "pump", "ada").join();
+        admit(home, "pump", "ada").join();
         Connection refused = broker("other").connect(new Request("pump", "ada", KEY, null), why -> {});
         refused.checked().thenCompose(checked -> refused.takeId()).join();
 
         refused.release().join();
 
-        assertThat(owner.closed).succeedsWithin(PATIENCE).isEqualTo(Why.DISPLACED);
-        assertThat(home.owner("pump").join()).as("who has the ID").isEmpty();
+        assertThat(home.owner("pump").join()).as("who has the ID").isPresent();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
@@ -62,6 +63,21 @@ class BrokerVersionsTest {
                             PATIENCE))
                     .isTrue();
             assertThatThrownBy(() -> admit(current, "d")).hasMessageContaining("this broker has version");
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "an-upgrade-misses-an-old-agent-for-rabbitmq", failsWith = "the older brokers")
+    void theLastStepSeesAnOlderAgentThatServesRabbitMq(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, 1);
+                Twinlog db = cluster.client().timeout(PATIENCE).connect()) {
+            BrokerTables.create(db, "mqtt").join();
+            // All that such an agent writes for a device.
+            db.put("mqtt_last_users", with("client", "pump").and("vhost", "/").and("user", "ada"));
+
+            assertThat(BrokerVersions.olderBrokers(db, "mqtt"))
+                    .as("the older brokers")
+                    .isNotEmpty();
         }
     }
 

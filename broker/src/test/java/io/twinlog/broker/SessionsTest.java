@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -625,6 +626,82 @@ class SessionsTest {
 
         await(() -> west.admits("bob"));
         assertThat(stores.forget("east")).isEmpty();
+    }
+
+    @Test
+    void aForgottenBrokerWithoutStampsGivesNobodyTheSessionThatItStillHas() {
+        Broker east = new Store("east").broker;
+        east.admit(lasting("ada"), why -> {}).join().release().join();
+
+        assertThat(new SessionStores(db, tables).forget("east")).hasValue(1);
+
+        assertThat(east.admit(lasting("bob"), why -> {}).join().hasStaleSession())
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            journal = "an-unlisted-session-loses-its-id-once-the-wait-is-ended",
+            failsWith = "whether a stranger gets it")
+    void aSessionThatIsNotOnRecordKeepsItsIdOnceTheWaitIsEnded() {
+        new Store("east").visit("ada");
+        db.delete(tables + "_sessions", with("client", "pump"));
+        asIfRestored("_stores", "broker", "east", "listedIn");
+        new SessionStores(db, tables).stopWaiting();
+
+        assertThat(new Store("west").admits("bob"))
+                .as("whether a stranger gets it")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(journal = "a-restored-mark-of-0-6-ends-nothing", failsWith = "whether it is resumed")
+    void aSessionThatRelease06HadEndedIsNotResumedAfterARestore() {
+        Broker east = new Store("east").broker;
+        db.put(
+                tables + "_sessions",
+                with("client", "pump")
+                        .and("current", "")
+                        .and("stale", "east")
+                        .and("user", "ada")
+                        .and("cluster", db.clusterId() + 1));
+
+        Connection back = east.admit(lasting("ada"), why -> {}).join();
+
+        assertThat(!back.hasStaleSession() && !back.hasOutdatedSession())
+                .as("whether it is resumed")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(journal = "a-dead-broker-leaves-no-receipts", failsWith = "the next broker's receipts")
+    void aRepeatIsKnownThoughTheBrokerThatPublishedItHasDied() {
+        Store dying = new Store("east", Duration.ofSeconds(3));
+        dying.connect("ada", false).join().receipts().accepted(7, 70);
+
+        dying.broker.abandon();
+
+        assertThat(receiptsOnReturnTo(new Store("west")))
+                .as("the next broker's receipts")
+                .isEqualTo("7:00000046");
+    }
+
+    @Test
+    @KnownBug(journal = "a-dead-broker-leaves-no-receipts", failsWith = "the next broker's receipts")
+    void orTheOneThatInheritedItsReceipt() {
+        leaveAReceiptOn(new Store("east"));
+        Store dying = new Store("west", Duration.ofSeconds(3));
+        dying.connect("ada", false).join();
+
+        dying.broker.abandon();
+
+        assertThat(receiptsOnReturnTo(new Store("north")))
+                .as("the next broker's receipts")
+                .isEqualTo("7:00000046");
+    }
+
+    private static Request lasting(String user) {
+        return new Request("pump", user, KEY, null, true, false, true);
     }
 
     private long questionsTo(String broker) {

@@ -192,7 +192,7 @@ class UndoneChangesTest {
     }
 
     @Test
-    void whatTheLogCannotTellIsClosedUnlessItsTicketIsOfRelease07() {
+    void whatTheLogCannotTellIsClosedThoughItsTicketIsOfRelease07() {
         Resumption early = admit("early");
         Resumption old = admit("old");
         close();
@@ -208,7 +208,7 @@ class UndoneChangesTest {
 
         List<CompletableFuture<Boolean>> answers = List.of(resumes(early), resumes(unversioned), resumes(late));
 
-        assertThat(answers).map(CompletableFuture::join).containsExactly(false, true, true);
+        assertThat(answers).map(CompletableFuture::join).containsExactly(false, false, true);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.twinlog.broker.Devices;
 import io.twinlog.broker.Request;
 import io.twinlog.broker.Secrets;
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.cli.Main;
 import io.twinlog.client.Options;
 import io.twinlog.client.Scan;
@@ -116,6 +117,14 @@ class BrokerCredentialTest {
                 .noneMatch(table -> isAllowed(steps -> steps.deletePrefix(table, with("none", ""))));
         assertThatThrownBy(() -> Secrets.of(east, "mqtt", "west").join())
                 .hasMessageContaining("twinlog brokers add west");
+    }
+
+    @Test
+    @KnownBug(journal = "a-brokers-token-covers-whole-tables", failsWith = "whether it can list the hashes")
+    void itCannotListTheHashesOfAllUsers() {
+        assertThat(isAllowed(steps -> steps.scan(Scan.of("mqtt_users"))))
+                .as("whether it can list the hashes")
+                .isFalse();
     }
 
     @Test

@@ -1,0 +1,9 @@
+# A RabbitMQ session that cannot be listed locks its device out after a loss
+
+**Found by** the fix of [one odd binding](one-odd-binding-stops-every-sweep.md).
+
+**How it shows.** A stored session has an MQTT 5 subscription with a `~`, or one of about 8 KB, and its user loses a topic. The device is refused until an operator deletes its queues. The agent logs that.
+
+**Why it is open.** A binding is removed by a hash of its arguments, which only the failing lists give. Refusing every `~` would break the devices of MQTT 3.1.1 and the clean sessions that use one, and RabbitMQ does not say which kind asks. Deleting the queue would lose messages. An AMQP client in the agent could not name the arguments either.
+
+**Test.** "nor does its own session lock its device out after a loss" in `rabbitmq.test.js`, which is expected to fail.
