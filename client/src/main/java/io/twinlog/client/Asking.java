@@ -5,6 +5,8 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The time of one asking of a keyed request, which takes several calls. */
 final class Asking {
@@ -36,6 +38,37 @@ final class Asking {
     Twinlog patientlyOnceSent() {
         Duration timeout = Duration.ofNanos(Math.max(PATIENCE.toNanos(), calls.timeoutNanos()));
         return new Twinlog(calls).withTimeout(timeout).onlyWhile(() -> nanosLeft() > 0);
+    }
+
+    /** For a call that must not pass a refusal on, since the request may have run before. It is made again for as long as there is time. */
+    <T> CompletableFuture<T> insisting(Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<T> outcome = calls.promise();
+        insist(call, 0, outcome);
+        return outcome;
+    }
+
+    private <T> void insist(Supplier<CompletableFuture<T>> call, int refusals, CompletableFuture<T> outcome) {
+        CompletableFuture<Boolean> due = refusals == 0
+                ? CompletableFuture.completedFuture(true)
+                : calls.after(Math.min(nanosLeft(), calls.timing().backoff(refusals)));
+        var unused = due.thenCompose(now -> call.get()).whenComplete((result, error) -> {
+            if (error == null) {
+                outcome.complete(result);
+            } else if (mayPass(TwinlogException.unwrap(error))
+                    && nanosLeft() > 0
+                    && calls.wanted().getAsBoolean()) {
+                insist(call, refusals + 1, outcome);
+            } else {
+                outcome.completeExceptionally(error);
+            }
+        });
+    }
+
+    private static boolean mayPass(Throwable error) {
+        return ChangeFeed.isPassing(error)
+                && error instanceof TwinlogException refusal
+                && refusal.code() != ErrorCode.MEMORY_FULL
+                && refusal.code() != ErrorCode.WRONG_EPOCH;
     }
 
     long nanosLeft() {

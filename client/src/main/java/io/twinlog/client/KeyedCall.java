@@ -167,7 +167,7 @@ public final class KeyedCall {
     /** @param remembered what to write into the table if there is no record, or null for nothing */
     private CompletableFuture<Result> recall(
             Asking asking, String table, @Nullable Columns remembered, Supplier<CompletableFuture<Result>> ifNone) {
-        return record.find(asking.inAnyEpoch(), table, remembered)
+        return asking.insisting(() -> record.find(asking.inAnyEpoch(), table, remembered))
                 .exceptionally(KeyedCall::noRecordOrUnknown)
                 .thenCompose(found -> found.isEmpty() ? ifNone.get() : replay(asking, record.checked(found.get())));
     }
@@ -195,16 +195,19 @@ public final class KeyedCall {
      */
     private CompletableFuture<Result> noteVersion(
             Asking asking, RequestRecord filed, String table, Result result, boolean isSettled) {
-        Twinlog db = (isSettled ? asking.patiently() : asking.inTime().regardless()).inEpoch(result.epoch());
-        CompletableFuture<Result> note =
-                filed.note(db, table, with("answer", result.version().toString()));
+        Function<Twinlog, CompletableFuture<Result>> write = db -> filed.note(
+                db.inEpoch(result.epoch()),
+                table,
+                with("answer", result.version().toString()));
         if (isSettled) {
-            noted = note.handle((written, error) -> error == null);
+            noted = write.apply(asking.patiently()).handle((written, error) -> error == null);
             return CompletableFuture.completedFuture(result);
         }
+        CompletableFuture<Result> note =
+                asking.insisting(() -> write.apply(asking.inTime().regardless()));
         return note.thenApply(written -> result)
                 .exceptionallyCompose(thrown -> is(thrown, ErrorCode.WRONG_EPOCH)
-                        ? record.find(asking.inAnyEpoch(), table, null)
+                        ? asking.insisting(() -> record.find(asking.inAnyEpoch(), table, null))
                                 .thenApply(found -> record.keptResult(record.checked(found.orElseThrow()), null))
                         : CompletableFuture.failedFuture(thrown))
                 .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(versionIsLost()));
