@@ -32,7 +32,7 @@ public final class NodeTraining {
             failure.printStackTrace();
             System.exit(1);
         });
-        StartupWarmup.warmUp(new BackgroundShare(System::nanoTime));
+        StartupWarmup.warmUp(new BackgroundShare(System::nanoTime), () -> true);
         List<NodeSpec> nodes = NodeSpec.onLoopback(3);
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));

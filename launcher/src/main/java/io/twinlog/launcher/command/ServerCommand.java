@@ -81,7 +81,7 @@ public final class ServerCommand implements Callable<Integer> {
             while (!server.onLoop(Node::ready).join()) {
                 Thread.sleep(READY_POLL);
             }
-            StartupWarmup.warmUp(server.background());
+            StartupWarmup.warmUp(server.background(), () -> true);
         }
         new CountDownLatch(1).await();
         return 0;

@@ -9,7 +9,6 @@ import io.twinlog.server.runtime.ServerSettings;
 import io.twinlog.server.runtime.SettingsBuilder;
 import io.twinlog.server.runtime.Teardown;
 import io.twinlog.server.transport.Sockets;
-import io.twinlog.server.warmup.StartupWarmup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,10 +133,7 @@ public final class TwinlogServer implements AutoCloseable {
             neighbours.enter();
             started.complete(server);
             if (!settings.cluster().replica() && settings.cluster().seats().size() > 1) {
-                Thread.ofPlatform()
-                        .name("twinlog-rehearsal")
-                        .daemon()
-                        .start(() -> StartupWarmup.warmUp(server.background()));
+                server.warmUpBeside();
             }
             if (exitRequest.awaitWhetherPlanned()) {
                 closeClients();

@@ -37,6 +37,7 @@ import io.twinlog.server.transport.SeatLinks;
 import io.twinlog.server.transport.SeatPort;
 import io.twinlog.server.transport.TcpPeerNetwork;
 import io.twinlog.server.transport.WorkerThreads;
+import io.twinlog.server.warmup.StartupWarmup;
 import io.twinlog.server.warmup.SuccessorWarmup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -174,6 +175,11 @@ public final class Server implements NodeHandle, AutoCloseable {
     /** The CPU that this node can spare. */
     public BackgroundShare background() {
         return workers.background();
+    }
+
+    /** Begins the {@link StartupWarmup}, which ends with the node at the latest. Only the thread that will close it may call this. */
+    public void warmUpBeside() {
+        var _ = own(StartupWarmup.beside(background()));
     }
 
     private static int clientLimit(ServerSettings settings) throws IOException {

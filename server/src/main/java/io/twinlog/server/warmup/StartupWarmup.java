@@ -9,7 +9,9 @@ import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.transport.BackgroundShare;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,20 +29,33 @@ public final class StartupWarmup {
     private StartupWarmup() {}
 
     /** Takes about a second of CPU, once in a JVM. Nothing depends on it but speed, so a failure is only logged. */
-    public static void warmUp(BackgroundShare share) {
+    public static void warmUp(BackgroundShare share, BooleanSupplier isWanted) {
         try {
             if (!PLAYED.getAndSet(true)) {
-                play(share);
+                play(share, isWanted);
             }
+        } catch (CancellationException unwanted) {
+            PLAYED.set(false);
         } catch (RuntimeException failure) {
             LOG.warn("The rehearsal of a failover failed, so the first real one may be slower", failure);
         }
     }
 
-    /** Returns the epoch that it ends in. */
-    static long play(BackgroundShare share) {
+    /** The same on a thread of its own. Closing the result breaks it off, and waits for that thread. */
+    public static AutoCloseable beside(BackgroundShare share) {
+        AtomicBoolean isWanted = new AtomicBoolean(true);
+        Thread thread =
+                Thread.ofPlatform().name("twinlog-rehearsal").daemon().start(() -> warmUp(share, isWanted::get));
+        return () -> {
+            isWanted.set(false);
+            thread.join();
+        };
+    }
+
+    /** Returns the epoch that it ends in, or throws a {@link CancellationException} once it is not wanted. */
+    static long play(BackgroundShare share, BooleanSupplier isWanted) {
         return NodeLog.muted(() -> {
-            try (WarmupCluster stage = new WarmupCluster(share)) {
+            try (WarmupCluster stage = new WarmupCluster(share, isWanted)) {
                 return perform(stage);
             }
         });

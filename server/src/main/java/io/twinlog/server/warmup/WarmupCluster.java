@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,9 +34,11 @@ final class WarmupCluster implements Clock, AutoCloseable {
     private final List<Actor> actors = SEATS.stream().map(Actor::new).toList();
     private final SplittableRandom random = new SplittableRandom(1);
     private final BackgroundShare.Job job;
+    private final BooleanSupplier isWanted;
     private long now = 1;
 
-    WarmupCluster(BackgroundShare share) {
+    WarmupCluster(BackgroundShare share, BooleanSupplier isWanted) {
+        this.isWanted = isWanted;
         job = share.newJob(BackgroundShare.Work.WARM_UP);
     }
 
@@ -139,7 +142,10 @@ final class WarmupCluster implements Clock, AutoCloseable {
                 throw new IllegalStateException("the rehearsal makes no progress");
             }
             if (job.mustRest()) {
-                job.rest(() -> true);
+                job.rest(isWanted);
+            }
+            if (!isWanted.getAsBoolean()) {
+                throw new CancellationException();
             }
             long wait = Long.MAX_VALUE;
             for (Actor actor : actors) {

@@ -29,6 +29,7 @@ final class ManyLives {
 
     public static void main(String[] arguments) throws Exception {
         Path data = Path.of(arguments[0]);
+        killDuringTheWarmup(data.resolveSibling("lone"));
         List<String> addresses = FreeAddresses.take(2);
         for (int life = 0; life < FIRST_LIVES; life++) {
             live(data, addresses, life);
@@ -45,6 +46,14 @@ final class ManyLives {
         assertThat(openFiles()).isLessThanOrEqualTo(files);
         // The compiler keeps some. Each life has had its rows in the tables and in the log.
         assertThat(nativeMib() - nativeMib).isLessThan((LIVES - FIRST_LIVES) * MIB_PER_LIFE / 4);
+    }
+
+    /** Only a node of several seats warms up, and only the first in a JVM. */
+    private static void killDuringTheWarmup(Path data) throws Exception {
+        String seats = "n1=%s,n2=%s,n3=%s".formatted(FreeAddresses.take(3).toArray());
+        TwinlogServer.start(TwinlogServer.settings("n1", seats).data(data).build())
+                .kill();
+        assertThat(nodeThreads()).doesNotContain("twinlog-rehearsal");
     }
 
     private static void live(Path data, List<String> addresses, int life) throws Exception {

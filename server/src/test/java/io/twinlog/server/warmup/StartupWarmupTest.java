@@ -47,7 +47,7 @@ class StartupWarmupTest {
     /** A drill on a busy machine lasts for minutes, and so meets all that a cluster does by the clock. */
     @Test
     void aToyClusterOutlastsItsRoutineWork() {
-        try (WarmupCluster stage = new WarmupCluster(all)) {
+        try (WarmupCluster stage = new WarmupCluster(all, () -> true)) {
             stage.actors().forEach(WarmupCluster.Actor::start);
             WarmupCluster.Actor first = stage.awaitLockManager();
             for (int second = 1; second <= 900; second++) {
@@ -60,6 +60,6 @@ class StartupWarmupTest {
 
     @Test
     void playsThroughAFailoverAndAReset() {
-        assertThat(StartupWarmup.play(all)).isEqualTo(2);
+        assertThat(StartupWarmup.play(all, () -> true)).isEqualTo(2);
     }
 }
