@@ -35,6 +35,9 @@ final class ConnectionTimeouts {
     private volatile long receiptAt = System.nanoTime();
     private volatile boolean timedOut;
 
+    /** Until then it may be far away. A failed attempt loses its messages, and a replica asks only every few seconds. */
+    private volatile boolean hasGreeted;
+
     /** @param timeouts how many attempts in a row have had no answer */
     long connectNanos(int timeouts) {
         return Math.max(CONNECT, allowance(timeouts));
@@ -45,7 +48,7 @@ final class ConnectionTimeouts {
     }
 
     private long allowance(int timeouts) {
-        return (timeouts + 1) % ATTEMPTS_TO_A_PATIENT_ONE == 0
+        return !hasGreeted || (timeouts + 1) % ATTEMPTS_TO_A_PATIENT_ONE == 0
                 ? LONGEST_ROUND_TRIP
                 : Math.max(roundTrip, delay) * 3 / 2;
     }
@@ -78,5 +81,6 @@ final class ConnectionTimeouts {
         // Any greeting bounds the round trip from above.
         roundTrip = Math.min(helloNanos, Math.max(seen, roundTrip));
         timedOut = false;
+        hasGreeted = true;
     }
 }

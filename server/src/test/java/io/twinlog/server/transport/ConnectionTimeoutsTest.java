@@ -20,9 +20,16 @@ class ConnectionTimeoutsTest {
     }
 
     @Test
-    void everyWaitAllowsForALongRoundTripUntilAGreetingIsQuick() {
+    void theFirstConnectionAllowsForALongRoundTripAndLaterOnesOnlyNowAndThen() {
+        assertThat(timeouts.connectNanos(0)).isGreaterThan(1000 * MS);
+        timeouts.onGreeted(MS, MS);
+
         assertThat(timeouts.connectNanos(2)).isEqualTo(500 * MS);
         assertThat(timeouts.connectNanos(3)).isGreaterThan(1000 * MS);
+    }
+
+    @Test
+    void everyWaitAllowsForALongRoundTripUntilAGreetingIsQuick() {
 
         timeouts.onGreeted(1000 * MS, 2000 * MS);
 
