@@ -10,5 +10,6 @@
   Clients retry that refusal. The migration to level 7 is such a change, so a migrated schema has passed and needs no poll.
 - **Rejected.** A full comparison before every rise of the level would read all rows to check a few kilobytes, and would leave the wrong schema in use. A vote before a reset's first registration would not help a cluster that has published it already.
 - **Cost.** One comparison of two lists of shared objects for each change of the schema. Below level 7, a node's first term as lock manager begins with one round trip in which the schema cannot change, or up to 1.5 s if a seat in reach does not answer.
-- **Limit.** The wrong schema is served until the comparison ends, as [a wrong row](a-wrong-row-is-served-until-it-is-found.md) is. A lock manager that still runs 0.7.0 asks nobody.
+- **Calls ran under it meanwhile**, which 0.8 took for a limit. From 0.9 a lock manager withholds its tables until a second disk is known to store the schema in use, and a seat whose disk stores another withholds its own. At level 6 that adds a round trip to a reset. `WrongSchemaTest.noCallRunsUnderItMeanwhile`
+- **Open.** Clients are still given the wrong definitions until the comparison ends, and stale reads on a replica, or on the wrong seat if it has lost the lead, use them. A lock manager that still runs 0.7.0 asks nobody. `WrongSchemaTest.norIsItDescribedMeanwhile` is expected to fail.
 - **Test.** `WrongSchemaTest`

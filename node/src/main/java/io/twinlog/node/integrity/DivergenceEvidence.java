@@ -6,9 +6,12 @@ import io.twinlog.node.replica.Engine;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.protocol.Storage;
+import io.twinlog.transactions.execute.SchemaChanges;
 import io.twinlog.transactions.state.Disputes;
 import io.twinlog.transactions.state.Disputes.Dispute;
+import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.Quarantine;
+import io.twinlog.transactions.state.StoredSchema;
 import io.twinlog.transactions.state.TableRef;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -46,6 +49,11 @@ final class DivergenceEvidence {
 
     private long reviewedRevision;
     private boolean unrecorded;
+    private boolean doubtsSchema;
+
+    /** The schema of that epoch may have come from this node's own disk, which is then no witness. */
+    private long ledInEpoch;
+
     private String logged = "";
 
     DivergenceEvidence(Logs logs, Clock clock, Engine engine, DiskChecksum disk, Origins origins) {
@@ -167,9 +175,27 @@ final class DivergenceEvidence {
     }
 
     void followSchema() {
-        if (engine.memory().schema().revision() != reviewedRevision) {
+        boolean doubted = doubtsSchema;
+        doubtsSchema = mayHaveAWrongSchema(engine.memory());
+        if (engine.memory().schema().revision() != reviewedRevision || doubtsSchema != doubted) {
             review();
         }
+    }
+
+    /**
+     * Below feature level 7 the schema in use may have come from one wrong disk. A lock manager waits for a second disk to agree, and
+     * any other seat serves unless its own disagrees.
+     */
+    private boolean mayHaveAWrongSchema(MemoryState memory) {
+        if (!SchemaChanges.needsMigration(memory.schema())) {
+            return false;
+        } else if (logs.leadership() != 0) {
+            ledInEpoch = memory.epoch();
+            return !memory.isSchemaSeconded();
+        } else if (memory.ownDisk() == StoredSchema.Stance.AGREES && ledInEpoch != memory.epoch()) {
+            memory.secondSchema();
+        }
+        return memory.ownDisk() == StoredSchema.Stance.DIFFERS;
     }
 
     void review() {
@@ -200,6 +226,14 @@ final class DivergenceEvidence {
                 storage -> kinds.put(storage, explain(storage, "their checksum differs from another node's")));
         if (origins.isDiskSuspect()) {
             kinds.put(Storage.DISK, explain(Storage.DISK, "they were found to differ from another node's"));
+        }
+        if (doubtsSchema) {
+            for (Storage storage : Storage.values()) {
+                kinds.putIfAbsent(
+                        storage,
+                        logs.name() + " withholds its " + DivergenceDetector.label(storage)
+                                + " tables until a majority of the seats is seen to store the schema in use");
+            }
         }
         Quarantine quarantine = new Quarantine(tables, kinds, isRecorded(Storage.DISK));
         engine.memory().tables().setQuarantine(quarantine);

@@ -131,6 +131,12 @@ final class SchemaPoll {
                 .filter(seat -> stored.getOrDefault(seat, Schema.EMPTY).revision() == inUse.revision())
                 .toList();
         contested = heard.stream().anyMatch(seat -> StoredSchema.differ(stored.getOrDefault(seat, inUse), inUse));
+        long agreeing = heard.stream()
+                .filter(seat -> !StoredSchema.differ(stored.getOrDefault(seat, inUse), inUse))
+                .count();
+        if (2 * agreeing > seats.size()) {
+            memory.secondSchema();
+        }
         Set<String> inReach = logs.diskIds().keySet();
         boolean complete = heard.containsAll(inReach) || nowNanos - begunAtNanos >= PATIENCE_NANOS;
         if (!contested && complete && 2 * heard.size() > seats.size()) {

@@ -13,6 +13,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
@@ -21,6 +22,7 @@ import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Schema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,6 +60,24 @@ class WrongSchemaTest {
     @Test
     void oneThatAResetHasPublishedIsPutRightAndReachesNoOtherDisk() {
         resetWithEachSeatWrong(() -> {});
+    }
+
+    @Test
+    void noCallRunsUnderItMeanwhile() {
+        resetWithEachSeatWrong(
+                true,
+                () -> assertThat(cluster.await(count(cluster.connect().withTimeout(Duration.ofMinutes(1)), "a", DISK)))
+                        .isOne());
+    }
+
+    @Test
+    @KnownBug(journal = "a-sealed-wrong-schema-spreads", failsWith = "the schema that a client is given")
+    void norIsItDescribedMeanwhile() {
+        resetWithEachSeatWrong(
+                true,
+                () -> assertThat(text(cluster.await(cluster.connect().tables().schemaAsync())))
+                        .as("the schema that a client is given")
+                        .doesNotContain(WRONG));
     }
 
     @Test
@@ -151,8 +171,16 @@ class WrongSchemaTest {
         node.tableDisk().tamper(key, new Schema(head.revision(), nextId, head.tables()).encode());
     }
 
-    /** The same seat wins the election each time. */
     private void resetWithEachSeatWrong(Runnable oncePublished) {
+        resetWithEachSeatWrong(false, oncePublished);
+    }
+
+    /**
+     * The same seat wins the election each time.
+     *
+     * @param slowly whether the disks are so slow that the comparison takes a while
+     */
+    private void resetWithEachSeatWrong(boolean slowly, Runnable oncePublished) {
         int published = 0;
         for (int seat = 0; seat < 3; seat++) {
             if (seat > 0) {
@@ -169,6 +197,7 @@ class WrongSchemaTest {
             cluster.awaitReady(cluster.nodes());
             if (text(wrong.node().engine().stillMemory().schema()).contains(WRONG)) {
                 published++;
+                cluster.nodes().forEach(node -> node.tableDisk().setSlowness(slowly ? SECOND / 10 : 0));
                 oncePublished.run();
             }
             expectRepairOf(wrong);

@@ -41,6 +41,8 @@ public final class MemoryState {
     private volatile long clusterId;
     private volatile boolean schemaConfirmed;
     private volatile String waitForOtherSite = "";
+    private boolean schemaSeconded;
+    private StoredSchema.Stance ownDisk = StoredSchema.Stance.UNKNOWN;
     private long registration;
     private String registeredNode = "";
     private LogWatermark committed = LogWatermark.START;
@@ -111,6 +113,24 @@ public final class MemoryState {
     /** Whether the schema in use is known not to have come from one wrong disk. Only the lock manager finds out. */
     public boolean isSchemaConfirmed() {
         return schemaConfirmed;
+    }
+
+    /** Whether a disk besides the one that the schema in use came from is known to store it, or there is no other. */
+    public boolean isSchemaSeconded() {
+        return schemaSeconded || schemaConfirmed;
+    }
+
+    public void secondSchema() {
+        schemaSeconded = true;
+    }
+
+    /** What this node's disk says of the schema in use. */
+    public StoredSchema.Stance ownDisk() {
+        return ownDisk;
+    }
+
+    public void noteOwnDisk(StoredSchema.Stance stance) {
+        ownDisk = stance;
     }
 
     public void confirmSchema() {
