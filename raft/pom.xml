@@ -9,4 +9,11 @@
   <artifactId>twinlog-raft</artifactId>
   <description>The consensus core: no threads, sockets, files or clock</description>
 
+  <dependencies>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-bugs</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -24,3 +24,5 @@ Such an order therefore ends as `unknown_outcome`, and so does a change of seats
 A deadline in the messages would need clocks that agree, which an era must not assume. So the outcome is unknown, as that of any write can be. What the receivers can do, they do: they ignore the era if they have a majority without it.
 
 `RestoredFoldersTest.anOrderOfUnknownOutcomeMayStillTakeEffectAndLosesNothingOnDisk` holds the cluster to what [the manual](../../docs/repairs.md#a-wait-for-seats) says of it.
+
+**A second reading.** [The argument](../no-fix-arguments-store.md) stands. `RestoredFoldersTest.anOrderThatRanOutOfTimeEmptiesNoMemoryTableLater` is expected to fail.

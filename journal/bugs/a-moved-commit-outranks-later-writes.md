@@ -14,7 +14,12 @@
 - **Fix in 0.9.** A bound has no token. `fencingToken()` throws and HTTP gives null, as both did for a bound from a watch. The disks still store the earliest position, since nodes of 0.8 must compute the same state.
 - **Also considered.** A token of three numbers, with the last published disk commit before the position, would be exact. But every version would stop being its own token, and could not be compared with the tokens that other systems have stored.
 - **Cost.** A writer whose answer a reset has overtaken writes once more.
-- **Tests.** `CursorTest.aMovedCommitHasNoTokenThatCouldOutrankALaterWrite` and `norOneThatAWriteWhichReadTheRowBeforeItCouldOutrank`
+- **Tests.** `CursorTest.aMovedCommitHasNoTokenThatCouldOutrankALaterWrite` and `aMovedCommitHasNoTokenThatAnEarlierReaderOfItsRowCouldOutrank`
+
+## What is left
+
+**Open.** A program that fences by `version()`, as the manual of 0.7.0 said, still takes a bound for a token. The version must stay the upper bound, since mirrors, watches and restores wait to reach it.
+The answer could be withheld as unknown, but that would fail every correct program at each reset, and break the promise that a disk commit's outcome is known. `CursorTest.aProgramThatFencesByVersionsSeesThemInOrder` is expected to fail.
 
 ## The registry still ranked by the bound
 

@@ -1,6 +1,6 @@
 # Epochs were used again after every machine booted from a snapshot
 
-**Fixed as far as any system can. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
+**Open in part. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
 
 **Found by** independent tests of consensus and of repairs.
 
@@ -33,3 +33,5 @@ The wrong column needs no order, and is ended from feature level 5: a schema [na
 **Limits.** The lost history can still be ahead if it began an era, which counts in milliseconds, or if both histories skip the most that is allowed, which is three years.
 No skip outranks every era and also stays below the next one. The clocks must not go back. The revision must be below the new epoch in both histories, which fails only if the schema changed more often than the epoch counts seconds.
 Revoked tokens come back. The seats have the state of a cluster that only lost power, whose tokens must work.
+
+**A second reading.** [The argument](../no-fix-arguments-store.md) fell, since the cluster could wait. `SecretSnapshotsTest.noOlderRowIsServedUntilAnOperatorHasBeenAsked` is expected to fail.

@@ -1,6 +1,6 @@
 # A machine from before the cluster grew serves alone
 
-**Fixed as far as any system can. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
+**Open in part. The rest is [an assumption](../restarted-disks.md#what-no-system-can-fix).**
 
 **Found by** an independent test of consensus. The manual lists it as a limit.
 
@@ -15,3 +15,5 @@ The same holds if all the seats of a larger cluster go back together.
 If the two logs are too far apart to be compared, a founder that votes alone still gives way to a fellow voter that it has never seen.
 
 **Tests.** `VouchingTest.aFounderThatServedAloneGivesWayToTheClusterThatGrew`, and `ForksTest`.
+
+**A second reading.** [The argument](../no-fix-arguments-store.md) fell, since the node could wait. `VouchingTest.aFounderFromBeforeTheGrowthDoesNotServeAlone` is expected to fail.

@@ -28,3 +28,5 @@
 - Rarely, a node that gave way, was restarted within milliseconds and has emptied its disk takes the roster from another of its old side. It needs another restart.
 
 A read replica of the losing side [exits and says why](a-replica-mixes-two-histories.md).
+
+**A second reading.** [The argument](../no-fix-arguments-store.md) stands for the commits that a rolled-back process loses, but the fork could be noticed. `RolledBackLeaderTest` is expected to fail.

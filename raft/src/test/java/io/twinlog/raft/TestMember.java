@@ -50,6 +50,11 @@ final class TestMember implements RaftHost, LogStorage {
         boot++;
     }
 
+    /** As if it had stored the entry before it crashed. */
+    void addToDisk(Entry entry) {
+        diskEntries.add(entry);
+    }
+
     void resumeDisk() {
         diskStalled = false;
         List.copyOf(stalledWrites).forEach(write -> later(0, write));

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.node.NodeSettings;
@@ -95,6 +96,17 @@ class DisputeTest extends TamperedCluster {
 
         assertThat(status(wrong).divergences()).as("the rebuilds").isOne();
         expectRepair(DISK);
+    }
+
+    @Test
+    @KnownBug(journal = "a-wrong-row-is-served-until-it-is-found", failsWith = "a read before the comparison")
+    void aWrongDiskRowIsNeverServed() {
+        cluster.runFor(20 * SECOND);
+        SimulatedNode wrong = follower();
+        changeLastDiskRow(wrong);
+        wrong.node().engine().forgetCachedDiskRows();
+
+        assertThat(read(wrong, DISK)).as("a read before the comparison").isIn(RIGHT, REFUSED);
     }
 
     @Test

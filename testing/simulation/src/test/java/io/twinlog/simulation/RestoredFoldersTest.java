@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.Coverage;
 import io.twinlog.simulation.checks.Agreement;
@@ -85,6 +86,21 @@ class RestoredFoldersTest {
         cluster.heal();
 
         expectCounts(1, 0);
+    }
+
+    @Test
+    @KnownBug(journal = "a-failed-order-leaves-an-era", failsWith = "expected: 1L")
+    void anOrderThatRanOutOfTimeEmptiesNoMemoryTableLater() {
+        start(Long.getLong("seed", 1), 5);
+        List<SimulatedNode> lost = all.subList(3, 5);
+        beginAnEraThatNobodyHearsOf(all.getFirst(), lost);
+
+        cluster.heal();
+        cluster.isolate(lost);
+        cluster.runFor(10 * SECOND);
+        cluster.heal();
+
+        expectCounts(1, 1);
     }
 
     private void beginAnEraThatNobodyHearsOf(SimulatedNode old, List<SimulatedNode> lost) {

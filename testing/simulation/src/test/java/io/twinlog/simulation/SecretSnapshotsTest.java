@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -18,6 +19,7 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,21 @@ class SecretSnapshotsTest {
         startAndTakeSnapshots(1);
         restartAll(SimulatedNode::kill);
         expectOnlyTheFlagToRaiseTheEpoch();
+    }
+
+    @Test
+    @KnownBug(journal = "epochs-after-secret-snapshots", failsWith = "the counts that it serves")
+    void noOlderRowIsServedUntilAnOperatorHasBeenAsked() {
+        startAndTakeSnapshots(3);
+        cluster.await(increment(db, "later", DISK));
+        all.forEach(SimulatedNode::cutPower);
+        snapshots.forEach(Runnable::run);
+        all.forEach(SimulatedNode::start);
+        cluster.runFor(20 * SECOND);
+
+        Optional<Long> served =
+                cluster.await(count(cluster.connect(), "later", DISK).handle((count, _) -> Optional.ofNullable(count)));
+        assertThat(served.stream()).as("the counts that it serves").doesNotContain(0L);
     }
 
     @Test

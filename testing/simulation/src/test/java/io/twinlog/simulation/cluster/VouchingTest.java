@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -280,6 +281,17 @@ class VouchingTest {
         all.world.runFor(2 * SECOND);
         assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isEqualTo(1);
         assertThat(founder.logDisk.kept()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(journal = "h10-folder-from-before-the-cluster-grew", failsWith = "the founder serves")
+    void aFounderFromBeforeTheGrowthDoesNotServeAlone() {
+        ToyCluster all = ToyCluster.running(1, 1);
+        startFounderFromBeforeTheGrowth(all);
+
+        assertThat(all.nodes.getFirst().cluster.status().ready())
+                .as("the founder serves")
+                .isFalse();
     }
 
     /** Returns the history of the cluster that grew, whose other nodes are down. */

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.AdminHandler;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.admission.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +84,25 @@ class AdminLimitTest extends EngineScenario {
 
         // The simulator ends at any logged error, which a process does not.
         assertThatThrownBy(() -> await(on(node).adminAsync("status", "")))
+                .hasMessageContaining("logged an error: An operator's request failed");
+    }
+
+    @Test
+    void norDoesOneInAnOrder() {
+        SimulatedNode node = follower();
+        node.node().onAdmin(new AdminHandler() {
+            @Override
+            public void handle(ClientConnection connection, long sequence, Command.Admin command) {
+                throw new IllegalStateException("the order is broken");
+            }
+
+            @Override
+            public boolean isReport(Command.Admin command) {
+                return false;
+            }
+        });
+
+        assertThatThrownBy(() -> await(on(node).adminAsync("order", "")))
                 .hasMessageContaining("logged an error: An operator's request failed");
     }
 }

@@ -198,7 +198,24 @@ class CursorTest extends EngineScenario {
     }
 
     @Test
-    void norOneThatAWriteWhichReadTheRowBeforeItCouldOutrank() {
+    @KnownBug(journal = "a-moved-commit-outranks-later-writes", failsWith = "the earlier write's version")
+    void aProgramThatFencesByVersionsSeesThemInOrder() {
+        Twinlog rival = cluster.connect();
+        await(increment(rival, "a", MEMORY));
+        SimulatedNode manager = manager();
+        CompletableFuture<Result> unanswered = commitUnsettled(manager, "a").getFirst();
+        stallReplies(FOR_EVER);
+        manager.life().peers().setBlocked(Lane.MEMORY_LOG, false);
+        Version later = await(increment(rival, "a", MEMORY)).version();
+        cutAllPower();
+
+        assertThat(await(unanswered).version())
+                .as("the earlier write's version")
+                .isLessThan(later);
+    }
+
+    @Test
+    void aMovedCommitHasNoTokenThatAnEarlierReaderOfItsRowCouldOutrank() {
         Twinlog oldOwner = cluster.connect();
         await(increment(oldOwner, "owner", DISK));
         SimulatedNode manager = manager();
