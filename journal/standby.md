@@ -32,6 +32,27 @@ A **site** is a whole cluster. Two sites are paired, and a stateless process, th
 - **Both sites tell clients one cluster ID.** The brokers' tables and tickets are bound to that ID, and a new one means a restore to them. The welcome names the site beside it.
 - **The link is outside the nodes**, so no cluster stores a credential of the other.
 
+## Proofs without clocks
+
+Release 0.8.0 had three seeds and no jumps of the clock, and an independent test found eighteen bugs. Most trusted a wall clock, checked in one call and acted in another, or compared two sites' versions.
+
+A promotion needs news of the fence that is later than its order.
+
+| option | |
+| --- | --- |
+| The order stores a numbered question, which the link answers | It is the plainest. But a link of 0.8.0 would never answer, and each try would be a disk commit |
+| The link stamps each round with the last serial that it had seen | The same trouble with an older link |
+| **The node counts rounds from the serial at which it first saw the order** | A link reads at most one round ahead of its writes, so the third is late enough. It needs no new format, and holds for any link and command |
+
+The first guess for the largest commit was that only the frame was too small. With a larger one the test still failed, on the limits of a transaction, and that showed the same fault for 50,000 small rows.
+
+What feature level 8 adds to the record stands at its end, where 0.8.0 reads past it. An older link drops it from each record that it writes, so the node puts its own back.
+
+Two invariants are new:
+
+12. **A primary that was reset serves only after word that it was [not replaced](bugs/a-restarted-old-site-took-writes.md).**
+13. **A site that was forced back serves only once its standby [would outrank it](bugs/a-forced-return-outranked-its-standby.md)**, or is given up.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -1,11 +1,11 @@
-# A refused start marks the backups
+# A refused start marked the backups
 
-**Open.** **Found by** an independent test.
+**Fixed.** **Found by** an independent test.
 
-**How it shows.** `standby start --old-backups` is refused, as for a site that has tables, but the backups have their mark. `restore` then asks for `--epoch-above`, for which 1 will do. No data is lost.
+**How it showed.** `standby start --old-backups` was refused, but `restore` then asked for `--epoch-above`.
 
-**Cause.** The marks come first, so that no pairing can be without them. The checks of `Sites.start` come after that.
+**Cause.** The marks come before the pairing, so that none can be without them. They also came before the checks.
 
-**What is fixed.** Below feature level 7 nothing is marked, so an upgrade keeps its way back. That was checked by hand.
+**Fix.** The checks come first, and every path is searched before any file is marked. A backup that cannot ask at its end whether a standby has come now marks itself.
 
-**Test.** None.
+**Test.** `SitePairingTest`, for the refusal.

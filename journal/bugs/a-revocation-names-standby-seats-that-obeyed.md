@@ -1,11 +1,13 @@
-# A revocation names seats of the standby that have obeyed
+# A revocation named seats of the standby that had obeyed
 
-**Open.** Found by hand, with a frozen read replica at the standby. No access is wrong.
+**Fixed.** **Found by** a run with a frozen read replica at the standby.
 
-**How it shows.** `credentials revoke` rightly fails and names the replica, but it also names all three seats. Once the replica is forgotten, a repeat succeeds.
+**How it showed.** `credentials revoke` rightly failed and named the replica, but also all three seats.
 
-**Cause.** The link's first question comes before any node has read the change. Its wait for the frozen node uses up its patience, so it never asks the others again.
+**Cause.** The link's first question comes before any node has read the change. The frozen node used up its patience, so it never asked the others again.
 
-**What should do.** `RevocationRelay.ask` could decide before a round, and not after it, whether that is the last. It has not been tried.
+**Fix.** The last round of questions begins after the time is up.
 
-**Test.** None. The simulator's stand-in for the nodes answers at once.
+**Cost.** The failure is reported up to 2 s later.
+
+**Test.** `RevocationsTest`.

@@ -4,8 +4,8 @@
 
 **Cause.** A fenced primary paused for 250 ms before its reset. That is a time and not a state, so the reset moved commits that were still unsettled, and the standby knew them only by a bound.
 
-**Fix.** The 250 ms begin once the log is applied and no commit is unsettled. After 5 s the fence holds anyway, and a watch may then get a gap, as at any reset.
+**Fix.** The 250 ms begin once the log is applied and no commit is unsettled. Once the disk log has stood still for 5 s, or after a minute, the fence holds anyway, and a watch may then get a gap, as at any reset.
 
-**Cost.** A switch away from slow disks takes a few flushes longer, and [can pass its timeout](a-switch-from-slow-disks-times-out.md).
+**Cost.** A switch away from slow disks takes a few flushes longer.
 
 **Test.** `SlowFenceTest`. Two of its six seeds failed before. On real nodes, none of 6 switches at 500 to 700 ms now gave a gap.

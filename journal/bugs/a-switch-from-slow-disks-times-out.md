@@ -1,11 +1,11 @@
-# A switch from slow disks times out
+# A switch from slow disks timed out
 
-**Open.** **Found by** an independent test.
+**Fixed.** **Found by** an independent test.
 
-**How it shows.** With flushes of 600 to 700 ms, 5 of 6 runs of `standby switch` passed the default 10 s and exited with 5. No site was the primary until the command was repeated, which worked each time. With up to 500 ms none did.
+**How it showed.** With flushes of 600 to 700 ms, 5 of 6 runs of `standby switch` passed the default 10 s and left no primary.
 
-**Cause.** The fence [waits for its last commits](a-slow-disk-gave-a-gap-at-a-planned-switch.md), and then needs several flushes for its reset. The command gives all that one call's timeout.
+**Cause.** The fence [waits for its last commits](a-slow-disk-gave-a-gap-at-a-planned-switch.md), and then needs several flushes for its reset. The command gave all that one call's timeout.
 
-**What should do.** `Site.order` could wait for as long as the site answers and is turning. It has not been tried. A longer `--timeout-ms` extends the wait.
+**Fix.** A change of role gets twelve, and a fence whose outcome is unknown is repeated. The promotion is repeated while the link writes. The fence waits for its commits for as long as the disk log moves, up to a minute.
 
-**Test.** None.
+**Test.** `SiteLimitsTest`.

@@ -98,7 +98,7 @@ public record Site(Twinlog db) {
         return new Site(db.inEpoch(view.epoch()));
     }
 
-    /** For calls that carry much. Each failure in a row doubles their time, so a line of any width gets them through at last. */
+    /** For calls that carry much. Each failure in a row doubles their time, so that a page crosses a narrow line at last. */
     Site patientAfter(int failures) {
         long millis = db.timeout().toMillis() << Math.min(failures, MOST_DOUBLINGS);
         return new Site(db.withTimeout(Duration.ofMillis(Math.min(millis, Limits.CALL_TIMEOUT_MS))));

@@ -120,7 +120,8 @@ final class Answers implements Batch.Holder {
 
     void addFailed(Call call, Failure failure) {
         boolean changesSchema = call.operation != null && call.takesLocks && !call.isOwn();
-        if (failure.code() == ErrorCode.FORBIDDEN || changesSchema) {
+        // A client repeats a call that was unavailable until its deadline.
+        if (failure.code() == ErrorCode.FORBIDDEN || (changesSchema && failure.code() != ErrorCode.UNAVAILABLE)) {
             Authors.noteRefusal(call, failure);
         }
         add(call, failure);

@@ -156,7 +156,12 @@ class OldDiskTest {
         all.subList(0, 5).forEach(SimulatedNode::start);
         cluster.runFor(5 * SECOND);
         assertThat(status(old).awaitedSeats()).isEqualTo(names(knowing));
-        assertThat(status(old).waitingFor()).contains("Bringing back n6, n7, n8, n9", "loses nothing unless");
+        assertThat(status(old).waitingFor())
+                .contains(
+                        "Bringing back n6, n7, n8, n9",
+                        "loses nothing unless",
+                        "only the root token",
+                        "close their devices");
         assertThat(cluster.world().trace().count(Coverage.CLUSTER_WAITS)).isPositive();
 
         all.subList(5, 8).forEach(SimulatedNode::start);

@@ -34,12 +34,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Two simulated sites of three seats. The east begins as the primary, with a disk table and a memory table. */
 final class Pair implements AutoCloseable {
     static final String DISK = "on_disk";
     static final String MEMORY = "in_memory";
+    private static final String WEST = "s";
 
     final SimulatedCluster east;
     final SimulatedCluster west;
@@ -52,7 +54,7 @@ final class Pair implements AutoCloseable {
 
     Pair(SimulatedCluster first) {
         east = first;
-        west = east.startSite("s");
+        west = east.startSite(WEST);
         Twinlog db = at(east);
         await(db.tables().createAsync(definition(TableBuilder.diskTable(DISK)).build()));
         await(db.tables()
@@ -60,10 +62,16 @@ final class Pair implements AutoCloseable {
     }
 
     static Pair atLevel7() {
-        return new Pair(SimulatedCluster.start(
-                1,
-                3,
-                node -> new NodeSettings(node.withHighestLevel(FeatureLevel.RELEASE_0_8), EngineSettings.DEFAULT)));
+        return atLevels(1, true, true);
+    }
+
+    /** An old site is held at feature level 7. */
+    static Pair atLevels(long seed, boolean isEastOld, boolean isWestOld) {
+        return new Pair(SimulatedCluster.start(seed, 3, node -> {
+            boolean isOld = node.self().name().startsWith(WEST) ? isWestOld : isEastOld;
+            return new NodeSettings(
+                    isOld ? node.withHighestLevel(FeatureLevel.RELEASE_0_8) : node, EngineSettings.DEFAULT);
+        }));
     }
 
     static TableBuilder definition(TableBuilder table) {
@@ -114,11 +122,15 @@ final class Pair implements AutoCloseable {
     }
 
     SimulatedClient startLink() {
+        return startLink(nodes -> nodes);
+    }
+
+    SimulatedClient startLink(UnaryOperator<Nodes> adjust) {
         SimulatedClient process = east.newProcess();
         Twinlog toEast = Twinlog.options(east.firstAddresses()).connect(process);
         Twinlog toWest = Twinlog.options(west.firstAddresses()).connect(process);
         Nodes nodes = new SimulatedNodes(db -> db.siteId() == toEast.siteId() ? east : west);
-        links.add(new Link(new Site(toEast), new Site(toWest), nodes, news::add).run());
+        links.add(new Link(new Site(toEast), new Site(toWest), adjust.apply(nodes), news::add).run());
         return process;
     }
 

@@ -4,9 +4,11 @@ import static io.twinlog.client.Columns.with;
 import static io.twinlog.simulation.sites.Pair.DISK;
 import static io.twinlog.simulation.sites.Pair.MEMORY;
 import static io.twinlog.simulation.sites.Pair.put;
+import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -79,6 +81,19 @@ class ReplacedPrimaryTest extends SiteScenario {
         assertRefused(put(pair.at(east), DISK, "b", 1), WAITS);
         pair.await(pair.site(east).forgetOther());
         write(east, "b");
+    }
+
+    @Test
+    void aChangeOfTheSchemaThatWaitsLeavesNoRefusalsInTheTrail() {
+        pair.follow().task().kill();
+        restart(east);
+        east.runFor(SECOND);
+        Version before = east.awaitLeader().node().disk().changeLog().head().version();
+
+        assertRefused(pair.at(east).tables().dropAsync(DISK), WAITS);
+
+        assertThat(east.awaitLeader().node().disk().changeLog().head().version())
+                .isEqualTo(before);
     }
 
     @Test

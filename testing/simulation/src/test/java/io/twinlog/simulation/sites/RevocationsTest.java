@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.standby.Nodes;
 import io.twinlog.standby.Sites;
 import io.twinlog.standby.StandbyConfirmation;
 import io.twinlog.transactions.execute.CredentialHolders;
@@ -19,7 +21,10 @@ import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.CredentialHold;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +96,43 @@ class RevocationsTest {
 
         absent.resume();
         assertThat(obstacleAt(east)).isEmpty();
+    }
+
+    /** As on real nodes, each has yet to read the change when it is first asked, and a paused one uses up the call's time. */
+    private Nodes slowToObey(Nodes prompt) {
+        Set<List<Object>> asked = new HashSet<>();
+        return new Nodes() {
+            @Override
+            public CompletableFuture<?> keepChangesAfter(Twinlog site, Version version) {
+                return prompt.keepChangesAfter(site, version);
+            }
+
+            @Override
+            public CompletableFuture<List<Holder>> seats(Twinlog site) {
+                return prompt.seats(site);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> obeysCredentials(Twinlog site, String address, Version version) {
+                boolean isFirst = asked.add(List.of(address, version));
+                CompletableFuture<Boolean> answer = new CompletableFuture<>();
+                boolean obeys = prompt.obeysCredentials(site, address, version).join();
+                site.threads().after(obeys ? 0 : site.timeout().toNanos(), () -> answer.complete(obeys && !isFirst));
+                return answer;
+            }
+        };
+    }
+
+    @Test
+    void itNamesNoSeatThatHasObeyedMeanwhile() {
+        pair.follow().task().kill();
+        pair.startLink(this::slowToObey);
+        SimulatedNode absent = west.nodesExcept(List.of(west.awaitLeader())).getFirst();
+        absent.pause();
+
+        assertThat(obstacleAt(east))
+                .contains("no word from "
+                        + new Holder(absent.name(), absent.seat().address()) + ". ");
     }
 
     @Test

@@ -28,6 +28,7 @@ class SiteClocksTest extends SiteScenario {
     @Test
     void aRowOutlivesASwitchFromAPrimaryWhoseClockWasPutRight() {
         jump(east, Duration.ofHours(1));
+        restart(east);
         putLasting(MEMORY, Duration.ofMinutes(1));
         pair.follow();
         jump(east, Duration.ofHours(-1));

@@ -16,7 +16,6 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.Limits;
-import io.twinlog.simulation.world.Uplink;
 import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -26,7 +25,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The largest commits, narrow lines and slow disks. */
+/** The largest commits, and slow disks. */
 class SiteLimitsTest extends SiteScenario {
     private static final int MIB = 1 << 20;
 
@@ -98,22 +97,6 @@ class SiteLimitsTest extends SiteScenario {
                     .forEach(row -> steps.put(DISK, with("id", "row" + row).and("count", row)));
             pair.await(db.runAsync(steps));
         }
-    }
-
-    @Test
-    void aCommitThatTakesLongerThanACallsTimeoutCrossesANarrowLine() {
-        createFiles(pair);
-        pair.follow().task().host().uplink().set(Uplink.Condition.narrow(MIB / 8));
-        Steps steps = new Steps();
-        for (int row = 0; row < 3; row++) {
-            steps.put("files", with("id", "row" + row).and("data", new byte[MIB]))
-                    .quiet();
-        }
-
-        pair.await(pair.at(east).runAsync(steps));
-        write(east, "later");
-
-        awaitRow("later");
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Dice;
+import io.twinlog.simulation.world.Uplink;
 import io.twinlog.standby.ExtraCommits;
 import io.twinlog.standby.Sites;
 import io.twinlog.transactions.site.SiteView;
@@ -66,7 +67,7 @@ class SwitchSeedsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyAcknowledgedCommitIsAtThePrimaryOnceOrWasExported(long seed) {
-        try (Pair sites = new Pair(seed)) {
+        try (Pair sites = Pair.atLevels(seed, seed % 4 == 2, seed % 8 >= 6)) {
             pair = sites;
             dice = pair.east.world().diceFor("sites");
             jumpClocks(pair.east.world().diceFor("clocks"));
@@ -161,8 +162,19 @@ class SwitchSeedsTest {
         List<SimulatedNode> hit =
                 dice.chance(0.4) ? site.nodes() : site.findLeader().stream().toList();
         long lasts = dice.between(100 * MILLISECOND, 3 * SECOND);
-        int kind = dice.nextInt(4);
-        if (kind == 0) {
+        int kind = dice.nextInt(7);
+        if (kind == 4) {
+            site.isolate(List.of(dice.pick(site.nodes())));
+            site.world().after(lasts, site::heal);
+        } else if (kind == 5) {
+            List<Uplink> lines =
+                    links.stream().map(link -> link.task().host().uplink()).toList();
+            Uplink.Condition poor = new Uplink.Condition(dice.between(0, 600 * MILLISECOND), 0.02, 20_000);
+            lines.forEach(line -> line.set(poor));
+            site.world().after(2 * lasts, () -> lines.forEach(line -> line.set(Uplink.Condition.PERFECT)));
+        } else if (kind == 6) {
+            site.nodes().forEach(node -> node.logDisk().hang(lasts, false));
+        } else if (kind == 0) {
             links.remove(dice.nextInt(links.size())).task().kill();
             links.add(pair.startLink());
         } else if (kind == 1) {
