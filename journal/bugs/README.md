@@ -289,6 +289,7 @@ A bug that touches several parts stands under one of them.
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Large rows on a slow disk commit after short timeouts](wide-commits-outlast-short-timeouts.md) | Open |
+| [Under overload, a slow node cannot rejoin](a-slow-spare-cannot-rejoin-under-overload.md) | Open |
 | [Memory calls wait behind their client's writes to a hung disk](memory-calls-wait-behind-a-hung-disks-backlog.md) | Partly fixed |
 | [Under overload, a much slower follower fell out](a-much-slower-follower-falls-out.md) | Fixed |
 | [A client's backlog outlasted the overload](w6-a-backlog-outlasts-the-overload.md) | Fixed |

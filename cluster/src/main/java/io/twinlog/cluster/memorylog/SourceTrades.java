@@ -18,6 +18,9 @@ final class SourceTrades {
     /** A source that is quicker by less than this may only have been lucky. */
     private static final double CLEARLY_QUICKER = 1.25;
 
+    /** A pace is that of the rows in this many of the least leads. With two, chance made several trades in a second. */
+    private static final double LEADS_REMEMBERED = 8;
+
     record Trade(int behind, int ahead) {}
 
     private final long leastLeadBytes;
@@ -32,7 +35,7 @@ final class SourceTrades {
     }
 
     void onPart(int stripe, int bytes) {
-        double kept = Math.exp(-bytes / (2.0 * leastLeadBytes));
+        double kept = Math.exp(-bytes / (LEADS_REMEMBERED * leastLeadBytes));
         for (int each = 0; each < pace.length; each++) {
             pace[each] *= kept;
         }

@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Lease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
@@ -150,6 +151,21 @@ class FlowTest {
         assertThat(lease.state()).as("a short lease").isEqualTo(Lease.State.HELD);
         assertThat(cluster.world().trace().count(Coverage.LOG_HELD_FOR_LAST_SPARE))
                 .isPositive();
+    }
+
+    @Test
+    @KnownBug(journal = "a-slow-spare-cannot-rejoin-under-overload", failsWith = "it has rejoined")
+    void aSlowLastSpareRejoinsUnderOverload() {
+        start(Links.DEFAULT.withDelivery("direct"), 3);
+        SimulatedNode joiner = followers.getLast();
+        narrow(followers.getFirst(), LOG_BYTES_PER_SECOND * 80 / 100);
+        narrow(joiner, LOG_BYTES_PER_SECOND * 60 / 100);
+        joiner.kill();
+        joiner.start();
+
+        run(10 * SECOND);
+
+        assertThat(joiner.ready()).as("it has rejoined").isTrue();
     }
 
     @Test
