@@ -71,22 +71,26 @@ public final class Zones {
         return bytesBetween.sum();
     }
 
-    /** Takes bytes that are sent now, and returns when the last of them arrives. The caller keeps each stream in order. */
-    public long carry(int from, int to, long bytes, long now, RandomGenerator random) {
+    /**
+     * Takes bytes that are sent now, and returns when the last of them arrives. The caller keeps each stream in order.
+     *
+     * @param stream any number that stands for one direction of one connection
+     */
+    public long carry(int from, int to, long stream, long bytes, long now, RandomGenerator random) {
         long delay = delays.get(link(from, to));
         if (from == to) {
             return now + delay;
         }
         bytesBetween.add(bytes);
-        long left = now + stall(from, Direction.IN, now);
-        return left + stall(to, Direction.OUT, left) + resending(bytes, random) + delay;
+        long left = now + stall(from, Direction.IN, stream, now);
+        return left + stall(to, Direction.OUT, stream, left) + resending(bytes, random) + delay;
     }
 
-    private long stall(int zone, Direction spared, long now) {
+    private long stall(int zone, Direction spared, long stream, long now) {
         Spell spell = spells.get(zone);
         return spell == null || spell.stalls.direction() == spared || now - spell.since < 0
                 ? 0
-                : spell.stalls.waitAt(now - spell.since);
+                : spell.stalls.waitAt(now - spell.since, stream);
     }
 
     private long resending(long bytes, RandomGenerator random) {

@@ -15,7 +15,7 @@ class ZonesTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     private long time(int from, int to, long now) {
-        return zones.carry(from, to, 100, now, random) - now;
+        return zones.carry(from, to, 0, 100, now, random) - now;
     }
 
     @Test
@@ -57,6 +57,19 @@ class ZonesTest {
     }
 
     @Test
+    void streamsThatStallApartEachWaitForTheirShareOfTheTimeAndSeldomTogether() {
+        Stalls stalls = new Stalls(100, 1000, Direction.BOTH, 7, true);
+
+        long one = LongStream.range(0, 1_000_000).filter(now -> stalls.waitAt(now, 1) > 0).count();
+        long both = LongStream.range(0, 1_000_000)
+                .filter(now -> stalls.waitAt(now, 1) > 0 && stalls.waitAt(now, 2) > 0)
+                .count();
+
+        assertThat(one).isBetween(85_000L, 115_000L);
+        assertThat(both).isBetween(5_000L, 15_000L);
+    }
+
+    @Test
     void aLongMessageLosesAPacketMoreOften() {
         zones.setLoss(0.01, 500);
 
@@ -65,7 +78,7 @@ class ZonesTest {
     }
 
     private long lateOfTenThousand(int bytes) {
-        return LongStream.generate(() -> zones.carry(0, 1, bytes, 0, random))
+        return LongStream.generate(() -> zones.carry(0, 1, 0, bytes, 0, random))
                 .limit(10_000)
                 .filter(arrival -> arrival == 510)
                 .count();

@@ -72,7 +72,8 @@ final class Relay implements AutoCloseable {
     }
 
     private LongUnaryOperator link(int from, int to) {
-        return bytes -> zones.carry(from, to, bytes, System.nanoTime(), ThreadLocalRandom.current());
+        long stream = ThreadLocalRandom.current().nextLong();
+        return bytes -> zones.carry(from, to, stream, bytes, System.nanoTime(), ThreadLocalRandom.current());
     }
 
     /** How many nanoseconds after their time it has passed bytes on, since the last call. */

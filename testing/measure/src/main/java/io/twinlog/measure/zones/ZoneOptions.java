@@ -68,6 +68,9 @@ public final class ZoneOptions {
             description = "Make the stalls irregular. Default: 0, for regular ones.")
     long stallSeed;
 
+    @Option(names = "--stall-apart", description = "Each connection stalls by itself, at random times and for random lengths.")
+    boolean stallApart;
+
     @Option(names = "--spells", paramLabel = "N", description = "Of stalls. Default: ${DEFAULT-VALUE}.")
     int spells = 2;
 
@@ -110,7 +113,7 @@ public final class ZoneOptions {
     }
 
     Stalls stalls() {
-        return new Stalls(nanos(stallMs), nanos(stallEveryMs), stallDirection, stallSeed);
+        return new Stalls(nanos(stallMs), nanos(stallEveryMs), stallDirection, stallSeed, stallApart);
     }
 
     private static long nanos(double millis) {

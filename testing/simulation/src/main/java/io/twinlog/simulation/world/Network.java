@@ -29,6 +29,7 @@ public final class Network {
     private final List<BitSet> rejectionsFrom = new ArrayList<>();
     private final Map<Host, Proxy> proxies = new HashMap<>();
     private final BitSet stoppedProxies = new BitSet();
+    private long streams;
     private List<Runnable> waitingForHeal = new ArrayList<>();
     private Weather weather = Weather.FAIR;
     private Zones zones = new Zones(1, 0, 0);
@@ -144,13 +145,19 @@ public final class Network {
     }
 
     /** How long the links between the hosts' zones take for bytes that are sent now. */
-    long cross(Host from, Host to, long bytes) {
-        return zones.carry(from.zone(), to.zone(), bytes, world.now(), zoneDice) - world.now();
+    long cross(Host from, Host to, long stream, long bytes) {
+        return zones.carry(from.zone(), to.zone(), stream, bytes, world.now(), zoneDice) - world.now();
+    }
+
+    /** Numbers one direction of a connection, or a row of them. */
+    long newStreams(int count) {
+        streams += count;
+        return streams - count;
     }
 
     /** The delay of a packet of the kernel's own, such as one that opens or closes a connection. */
     long signal(Host from, Host to, Dice dice) {
-        return delay(dice) + cross(from, to, 0);
+        return delay(dice) + cross(from, to, newStreams(1), 0);
     }
 
     public Weather weather() {

@@ -123,6 +123,7 @@ public final class PeerPort implements PeerNetwork {
         private final Host target;
         private final Dice connectionDice;
         private final Map<Lane, Dice> laneDice = new EnumMap<>(Lane.class);
+        private final long firstStream = network.newStreams(Lane.values().length);
         private final long[] lastArrival = new long[LANES];
         private @Nullable PeerPort peer;
         private long nextAttempt;
@@ -177,7 +178,7 @@ public final class PeerPort implements PeerNetwork {
                 straggle(message, dice);
             } else if (!dice.chance(weather.loss())) {
                 long delay = network.delay(dice)
-                        + network.cross(task.host(), target, message.length)
+                        + network.cross(task.host(), target, firstStream + lane.ordinal(), message.length)
                         + Math.max(
                                 task.host().uplink().carry(message.length),
                                 target.downlink().carry(message.length));

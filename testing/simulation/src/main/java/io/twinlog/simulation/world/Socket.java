@@ -25,6 +25,7 @@ public final class Socket {
     private final World world;
     private final Dice dice;
     private final Task owner;
+    private final long stream;
     private final ArrayDeque<Piece> unsent = new ArrayDeque<>();
     private Socket other = this;
     private @Nullable Reader reader;
@@ -39,6 +40,7 @@ public final class Socket {
         this.network = network;
         this.world = network.world();
         this.owner = owner;
+        this.stream = network.newStreams(1);
         owner.onDeath(() -> {
             if (!owner.host().powered()) {
                 unsent.clear();
@@ -130,7 +132,7 @@ public final class Socket {
     }
 
     private void enqueue(byte[] bytes) {
-        unsent.add(new Piece(bytes, world.now() + network.cross(owner.host(), other.owner.host(), bytes.length)));
+        unsent.add(new Piece(bytes, world.now() + network.cross(owner.host(), other.owner.host(), stream, bytes.length)));
         unsentBytes += bytes.length;
         if (!sending) {
             sending = true;
