@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.ScriptedCluster.Received;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,43 @@ class ChoiceOfReaderTest extends ScriptedTest {
 
         assertThat(failure(read)).hasMessageContaining("scripted");
         assertThat(cluster.calls).isEmpty();
+    }
+
+    @Test
+    void readsLeaveANodeOnProbation() {
+        Twinlog db = cluster.connect(options);
+        assertThat(readerOf(db)).isEqualTo(A);
+
+        tellProbation(A, true);
+        var unused = readerOf(db);
+        assertThat(readerOf(db)).isNotEqualTo(A);
+
+        tellProbation(A, false);
+        assertThat(readerOf(db)).isEqualTo(A);
+    }
+
+    @Test
+    void theyStayWithOneThatTheApplicationHasNamed() {
+        Twinlog db = cluster.connect(options.readFrom(List.of(B, C)));
+        assertThat(readerOf(db)).isEqualTo(B);
+
+        tellProbation(B, true);
+
+        assertThat(List.of(readerOf(db), readerOf(db))).containsOnly(B);
+    }
+
+    private void tellProbation(String node, boolean lasts) {
+        cluster.links.stream()
+                .filter(link -> link.address.equals(node))
+                .forEach(link -> link.reply(new Reply.Probation(lasts)));
+        cluster.pass(1);
+    }
+
+    private String readerOf(Twinlog db) {
+        var unused = db.staleReads().runAsync(READ, Arguments.none());
+        Received call = cluster.nextCall();
+        call.fail(ErrorCode.BAD_REQUEST);
+        return call.node();
     }
 
     /** Refuses the next calls, each after a while, and returns the nodes that had them. */

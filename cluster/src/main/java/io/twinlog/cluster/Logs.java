@@ -75,6 +75,9 @@ public interface Logs {
     /** Whether the memory tables are whole and follow a leader (or, on a replica, a source) that is heard from. */
     boolean following();
 
+    /** Whether this node's zone has lately faltered, so that readers would do better elsewhere. */
+    boolean isOnProbation();
+
     /**
      * Asks for a {@link #readIndex} that covers all that was acknowledged until now, and returns the round that will give it.
      * Returns zero if only the lock manager can tell: on a read replica, and below feature level 7.

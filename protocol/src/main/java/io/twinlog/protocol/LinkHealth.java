@@ -31,8 +31,9 @@ public final class LinkHealth {
 
     private long lateNanos;
 
-    // The last two are as of the end of the last stall.
+    // The sum and the strikes are as of the end of the last stall.
     private long stallEndedAt = NEVER;
+    private long lastStallNanos;
     private double stalledNanos;
     private double strikes;
     private long bannedUntil = NEVER;
@@ -68,6 +69,7 @@ public final class LinkHealth {
         strikes = earlier + 1;
         stalledNanos = (double) (stalledNanos(at) + Math.min(nanos, LONGEST_STALL));
         stallEndedAt = at;
+        lastStallNanos = nanos;
     }
 
     public boolean isKnown() {
@@ -92,6 +94,10 @@ public final class LinkHealth {
     /** Far in the past if there has been none. */
     public long stallEndedAt() {
         return stallEndedAt;
+    }
+
+    public long lastStallNanos() {
+        return lastStallNanos;
     }
 
     /** The sum of its stalls, each of which counts half as much every ten seconds. */

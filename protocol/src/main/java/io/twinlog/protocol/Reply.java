@@ -106,6 +106,9 @@ public sealed interface Reply {
         }
     }
 
+    /** From version 7, when it has changed: whether the node's links have lately stalled, so that readers should go elsewhere. */
+    record Probation(boolean lasts) implements Reply {}
+
     /**
      * From version 5: how many calls this connection may have carried in all, apart from local ones and renewals. The latest
      * counts, and may be lower than the one before.

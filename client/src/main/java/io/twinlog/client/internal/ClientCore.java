@@ -434,6 +434,8 @@ public final class ClientCore {
                 if (connection == locator.manager()) {
                     session.onPong(pong);
                 }
+            } else if (reply instanceof Reply.Probation probation) {
+                nodes.onProbation(connection, probation.lasts());
             } else if (reply instanceof Reply.Welcome welcome) {
                 long siteBefore = nodes.siteId();
                 Reply.Rejected rejection = nodes.onWelcome(connection, welcome);

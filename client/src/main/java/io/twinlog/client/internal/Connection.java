@@ -58,6 +58,8 @@ final class Connection implements Link.Listener {
     long lastUsed;
     /** About how many clients the node has. */
     int clientCount;
+    /** Whether the node has asked for its readers to go elsewhere, and the application has not named it. */
+    boolean isOnProbation;
     /** The version of the protocol that the node speaks; zero before its welcome. */
     int version;
 
@@ -331,7 +333,7 @@ final class Connection implements Link.Listener {
 
     /** Whether the node is stalled, or has been too lately or too often. */
     boolean falters(long now) {
-        return late || node.link.falters(now);
+        return late || isOnProbation || node.link.falters(now);
     }
 
     long lastHeard() {

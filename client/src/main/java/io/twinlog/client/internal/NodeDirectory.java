@@ -135,7 +135,11 @@ final class NodeDirectory {
     @Nullable
     Connection reader(long now, Tried tried) {
         Connection preferred = firstWell(preferredReaders, now, tried);
-        return preferred != null ? preferred : firstWell(byAddress.values(), now, tried);
+        if (preferred != null && !preferred.isOnProbation) {
+            return preferred;
+        }
+        Connection any = firstWell(byAddress.values(), now, tried);
+        return preferred == null || (any != null && any.founded() && !any.falters(now)) ? any : preferred;
     }
 
     /** The node has left reads waiting, and a ping too. */
@@ -145,6 +149,14 @@ final class NodeDirectory {
             if (other != null && other.welcomed()) {
                 other.pingNow(now);
             }
+        }
+    }
+
+    /** A node that the application has named may be in its own zone, so only the way to it counts. */
+    void onProbation(Connection connection, boolean lasts) {
+        connection.isOnProbation = lasts && !readFrom.contains(connection.node.address);
+        if (connection.isOnProbation) {
+            readers.putLast(connection.node);
         }
     }
 

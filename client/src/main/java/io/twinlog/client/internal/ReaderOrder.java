@@ -37,6 +37,14 @@ final class ReaderOrder {
         return contenders;
     }
 
+    /** For a node that the application has not named. */
+    void putLast(KnownNode node) {
+        contenders = contenders.stream().filter(other -> other != node).toList();
+        if (nodes.remove(node)) {
+            nodes.add(node);
+        }
+    }
+
     void onSignOfLife(KnownNode node) {
         if (contenders.contains(node)) {
             contenders = List.of();

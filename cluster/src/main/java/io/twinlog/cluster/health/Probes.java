@@ -247,22 +247,26 @@ public final class Probes {
     private @Nullable HealthReport vitalsWithout(String leader) {
         long now = context.now();
         long since = now - SlowLeaderDetector.SLICES * intervals.slice();
-        List<ProbedPath> paths = peers.present().stream()
+        List<Peer> others = peers.present().stream()
                 .filter(peer -> !peer.seat.equals(leader) && peer.path.roundTrips.count(now - intervals.slice()) > 0)
-                .map(peer -> peer.path)
                 .toList();
+        List<ProbedPath> paths = others.stream().map(peer -> peer.path).toList();
         int needed = context.config().seats().size() / 2;
         if (examinedFor() < intervals.heartbeat() || needed == 0 || paths.size() < needed) {
             return null;
         }
+        // A few quiet seconds on lossy links are no proof of health, and nor is the time before a loss began.
+        ToLongFunction<ProbedPath> stalls =
+                path -> Math.max(stallsPerThousand(path, Peer.NEVER), stallsPerThousand(path, since));
+        // Its own rack is most of a majority, but it would have callers in a third rack too.
+        long stallsBeyond = others.stream()
+                .filter(peer -> !context.racks.isNear(peer.seat) && !context.racks.areTogether(peer.seat, leader))
+                .mapToLong(peer -> stalls.applyAsLong(peer.path))
+                .sum();
         return new HealthReport(
                 loop.lateness.usual(since, Long.MAX_VALUE),
                 worstOfBest(needed, paths, path -> path.roundTrips.usual(since, Long.MAX_VALUE)),
-                // A few quiet seconds on lossy links are no proof of health, and nor is the time before a loss began.
-                worstOfBest(
-                        needed,
-                        paths,
-                        path -> Math.max(stallsPerThousand(path, Peer.NEVER), stallsPerThousand(path, since))));
+                Math.max(worstOfBest(needed, paths, stalls), Math.ceilDiv(stallsBeyond, paths.size())));
     }
 
     long stallsPerThousand(ProbedPath path, long since) {

@@ -11,17 +11,21 @@ import io.twinlog.cluster.messages.HealthReport;
 import io.twinlog.cluster.messages.PeerMessage.LinkTrial;
 import io.twinlog.cluster.messages.PeerMessage.Probe;
 import io.twinlog.ports.Lane;
+import io.twinlog.ports.NodeLog;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * Finds out whether the lock manager's machine is sick: slow for seconds on end, in a way that its followers are not, even
  * when they do the same work. It also remembers which machines were, so that the lead does not return to them.
  */
 public final class SlowLeaderDetector {
+    private static final Logger LOG = NodeLog.of(SlowLeaderDetector.class);
+
     /** A symptom must show in this many slices of time in a row. */
     static final int SLICES = 4;
 
@@ -57,7 +61,7 @@ public final class SlowLeaderDetector {
     private final ClusterContext context;
     private final Peers peers;
     private final Intervals intervals;
-    private final Outages outages;
+    private final ZoneDelays zones;
 
     /** The time that the loop's thread did not spend working, for each second. */
     private final RecentSamples spareTime = new RecentSamples();
@@ -84,17 +88,21 @@ public final class SlowLeaderDetector {
     /** Found once for each judgement, since the process may be frozen half way through one. */
     private List<Peer> followers = List.of();
 
+    /** Those that the stalls of this leader's zone cut it off from; empty unless the rest are no majority. */
+    private List<Peer> beyondReach = List.of();
+
     private double neededBytesPerNano;
     private @Nullable Symptom symptom;
     private long foundAt;
     private long sickAt = Peer.NEVER;
+    private long falteredAt = Peer.NEVER;
 
     public SlowLeaderDetector(ClusterContext context, Peers peers) {
         this.context = context;
         this.peers = peers;
         this.intervals = context.intervals;
         this.probes = new Probes(context, peers);
-        this.outages = new Outages(intervals);
+        this.zones = new ZoneDelays(context);
     }
 
     /**
@@ -123,7 +131,10 @@ public final class SlowLeaderDetector {
         overdue = led != null && led.control().overdueAt() <= now;
         if (probes.poll(pauseBetweenRounds(probing, busy, now), busy, now)) {
             boolean suspicious = led != null && probing && judge(led.control(), now);
-            probes.sendRound(new Probe(now, suspicious, symptom != null, probing && inheritedAt == now), probing);
+            List<String> faltering = suspicious ? zones.faltering(followers, now) : List.of();
+            noteFaltering(faltering);
+            probes.sendRound(
+                    new Probe(now, suspicious, symptom != null, probing && inheritedAt == now, faltering), probing);
         }
         return probes.nextDeadline(now);
     }
@@ -148,7 +159,23 @@ public final class SlowLeaderDetector {
         if (probe.sick() || probe.overloaded()) {
             inheritedAt = context.now();
         }
+        noteFaltering(probe.faltering());
         probes.onProbe(from, probe);
+    }
+
+    private void noteFaltering(List<String> seats) {
+        if (seats.contains(context.name())) {
+            if (!isOnProbation()) {
+                LOG.warn("{} sends its readers to other nodes, because its links keep stalling", context.name());
+            }
+            falteredAt = context.now();
+        }
+        peers.seated().stream().filter(peer -> seats.contains(peer.seat)).forEach(Peer::noteFaltering);
+    }
+
+    /** Whether a leader has lately found that this node's zone falters. */
+    public boolean isOnProbation() {
+        return context.now() - falteredAt < intervals.probation();
     }
 
     /** Why this node should not lead; null if it is well. */
@@ -174,22 +201,20 @@ public final class SlowLeaderDetector {
     /** Returns whether there is reason for an examination. */
     private boolean judge(FlowControl flow, long now) {
         followers = answeringAt(now);
-        if (probes.watching()) {
-            outages.review(
-                    followers,
-                    Math.max(0, followers.size() - context.config().seats().size() / 2));
-        }
-        boolean suspicious =
-                now - probes.slowAt() < SLICES * intervals.slice() || outages.mayRecur(now) || isOftenLate(now);
+        boolean suspicious = now - probes.slowAt() < SLICES * intervals.slice()
+                || zones.mayRecur(followers, now)
+                || isOftenLate(now);
         if (suspicious) {
             probes.examine();
         }
         noteWork(now);
         Symptom found = null;
-        boolean cutOff = outages.hasRecurredSince(now - probes.examinedFor() + intervals.heartbeat(), now);
+        long watchedSince = Math.max(lossCountsSince(now), now - probes.examinedFor() + intervals.heartbeat());
+        beyondReach = probes.examining() ? zones.cutOffFrom(followers, watchedSince, now) : List.of();
+        boolean cutOff = !beyondReach.isEmpty();
         if ((cutOff || probes.examinedFor() >= SLICES * intervals.slice()) && followers.size() > 1) {
             own = cutOff
-                    ? new HealthReport(0, 0, stallsPerThousand(now))
+                    ? new HealthReport(0, 0, meanStallsPerThousand(beyondReach, now))
                     : new HealthReport(lateness(now), delay(flow.isQueued(), now), loss(now));
             found = Stream.of(Symptom.values())
                     .filter(this::standsOut)
@@ -255,7 +280,7 @@ public final class SlowLeaderDetector {
                 .mapToLong(peer -> lasting(queued ? peer.path.roundTrips::usual : peer.path.roundTrips::standing, now))
                 .min()
                 .orElseThrow();
-        return delay > (queued ? intervals.sluggish() / 2 : intervals.sluggish()) ? delay : 0;
+        return delay > Math.max(queued ? intervals.sluggish() / 2 : intervals.sluggish(), crowding()) ? delay : 0;
     }
 
     /** Rounds of probes can keep step with a processor that is rationed by the clock, and then are seldom late. */
@@ -272,7 +297,16 @@ public final class SlowLeaderDetector {
         boolean throughout =
                 late > intervals.sluggish() && lasting(probes.loop.lateness::usual, now) > intervals.sluggish() / 2;
         // A loop that is late because it has much to do would be as late on any machine.
-        return throughout && lasting(spareTime::usual, now) > 1e9 * 2 / 3 ? late : 0;
+        boolean isIdle = lasting(spareTime::usual, now) > 1e9 * 2 / 3;
+        return throughout && isIdle && crowding() < Math.min(late, 2 * intervals.sluggish()) ? late : 0;
+    }
+
+    /**
+     * How late a follower's threads might be if it led. A crowded host serves first the threads that sleep most, so under a
+     * leader's load they would wait several times as long as they do now.
+     */
+    private long crowding() {
+        return 2 * CONTRAST * Math.min(usualAmongFollowers(Symptom.STARVED), intervals.silence());
     }
 
     /**
@@ -281,8 +315,9 @@ public final class SlowLeaderDetector {
      */
     private long loss(long now) {
         long since = lossCountsSince(now);
+        long margin = Math.max(2 * intervals.sluggish(), crowding());
         List<List<Long>> stalls = followers.stream()
-                .map(peer -> peer.path.roundTrips.stalls(since, 2 * intervals.sluggish()))
+                .map(peer -> peer.path.roundTrips.stalls(since, margin))
                 .toList();
         long began = median(stalls.stream().map(starts -> starts.size() > 1 ? starts.getFirst() : now), 1);
         List<Long> slices = stalls.stream()
@@ -313,6 +348,13 @@ public final class SlowLeaderDetector {
         return median(followers.stream().map(peer -> probes.stallsPerThousand(peer.path, lossCountsSince(now))), 0);
     }
 
+    private long meanStallsPerThousand(List<Peer> some, long now) {
+        return some.stream()
+                        .mapToLong(peer -> probes.stallsPerThousand(peer.path, lossCountsSince(now)))
+                        .sum()
+                / some.size();
+    }
+
     /** The least that a measure has been in any of the last slices. */
     private long lasting(LongBinaryOperator measureBetween, long now) {
         long least = Long.MAX_VALUE;
@@ -331,6 +373,7 @@ public final class SlowLeaderDetector {
         HealthReport health = peer.path.health();
         return health != null
                 && !peer.wasSick()
+                && (beyondReach.isEmpty() || beyondReach.contains(peer))
                 && peer.path.triedBytesPerNano >= 2 * neededBytesPerNano
                 && CONTRAST * found.measure.applyAsLong(health) < found.measure.applyAsLong(own)
                 && Stream.of(Symptom.values())

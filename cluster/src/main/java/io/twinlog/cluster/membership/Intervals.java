@@ -57,6 +57,11 @@ public record Intervals(long silence) {
         return silence * 2;
     }
 
+    /** For how long a zone that faltered must be well before it gets readers or the lead again. */
+    public long probation() {
+        return silence * 75;
+    }
+
     /** For how long a machine that was sick is the last choice for the lead. */
     public long quarantine() {
         return silence * 1500;

@@ -49,6 +49,8 @@ public final class Peer {
     /** When it last said that its machine is too sick to lead. */
     private long sickAt = NEVER;
 
+    private long falteredAt = NEVER;
+
     Peer(String seat, ClusterContext context) {
         this.seat = seat;
         this.context = context;
@@ -203,6 +205,15 @@ public final class Peer {
 
     public boolean wasSick() {
         return context.now() - sickAt < context.intervals.quarantine();
+    }
+
+    public void noteFaltering() {
+        falteredAt = context.now();
+    }
+
+    /** Whether a leader has lately found that the peer's zone falters. */
+    public boolean isOnProbation() {
+        return context.now() - falteredAt < context.intervals.probation();
     }
 
     /** The highest feature level that its last process said it can follow. */

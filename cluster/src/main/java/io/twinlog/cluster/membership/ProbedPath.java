@@ -3,12 +3,23 @@ package io.twinlog.cluster.membership;
 import io.twinlog.cluster.messages.HealthReport;
 import io.twinlog.cluster.messages.PeerMessage.ProbeReply;
 import io.twinlog.protocol.LinkHealth;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What this node's probes have shown of the network between it and one peer. */
 public final class ProbedPath {
     private static final int MOST_UNANSWERED = 64;
+    private static final int MOST_STALLS = 32;
+
+    /** How long a loop's absence makes stalls of about its length doubtful. */
+    private static final long AWAY_HALF_LIFE = TimeUnit.SECONDS.toNanos(1);
+
+    /** @param watched whether both ends were watching their loops, so that it is known to be the link's */
+    public record Stall(long nanos, long endedAt, boolean watched) {}
 
     /** By every probe, less the time for which a loop is known to have been away. */
     public final LinkHealth link = new LinkHealth();
@@ -18,6 +29,8 @@ public final class ProbedPath {
 
     /** For each unanswered probe, by when it was sent: for how long our own loop has been away since. */
     private final TreeMap<Long, Long> unanswered = new TreeMap<>();
+
+    private final Deque<Stall> stalls = new ArrayDeque<>();
 
     /** What its link carried at its last trial. */
     public double triedBytesPerNano;
@@ -29,6 +42,10 @@ public final class ProbedPath {
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;
     private long lastAwayNanos;
+    private long untimedAt = Peer.NEVER;
+
+    /** The longest that a loop at either end has lately been away, as of the last reply. */
+    private long longestAway;
 
     public void onSent(long now) {
         if (unanswered.size() == MOST_UNANSWERED) {
@@ -58,7 +75,8 @@ public final class ProbedPath {
         // answered them too.
         var settled = unanswered.headMap(reply.sentAt(), true);
         long ownAway = settled.lastEntry().getValue() + awayNanos;
-        link.onAnswer(reply.sentAt(), now - reply.sentAt() - ownAway - reply.awayNanos(), now);
+        untimedAt = timed ? untimedAt : now;
+        noteAnswer(reply.sentAt(), ownAway + reply.awayNanos(), now);
         if (timed) {
             settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));
         }
@@ -68,6 +86,31 @@ public final class ProbedPath {
         lastAnswered = reply.sentAt();
         lastAwayNanos = reply.awayNanos();
         return true;
+    }
+
+    /** A host that holds up a loop holds up the threads which carry its messages too, and nothing times those. */
+    private void noteAnswer(long sentAt, long awayNanos, long now) {
+        double fading = StrictMath.pow(0.5, (now - repliedAt) / (double) AWAY_HALF_LIFE);
+        longestAway = Math.max(awayNanos, (long) (longestAway * fading));
+        long lastEnd = link.stallEndedAt();
+        link.onAnswer(sentAt, now - sentAt - awayNanos, now);
+        if (link.stallEndedAt() > lastEnd && link.lastStallNanos() > 2 * longestAway) {
+            if (stalls.size() == MOST_STALLS) {
+                stalls.removeFirst();
+            }
+            stalls.add(new Stall(link.lastStallNanos(), link.stallEndedAt(), untimedAt < link.stallEndedAt()));
+        }
+    }
+
+    /** The latest that have ended after this time, apart from those that a host's own pauses may explain. */
+    public Stream<Stall> stallsSince(long time) {
+        return stalls.stream().filter(stall -> stall.endedAt() > time);
+    }
+
+    /** For how long the oldest probe that has no answer has waited, less the time for which this node's loop was away. */
+    public long owedNanos(long now) {
+        var oldest = unanswered.firstEntry();
+        return oldest == null ? 0 : now - oldest.getKey() - oldest.getValue();
     }
 
     public void forgetTimings() {

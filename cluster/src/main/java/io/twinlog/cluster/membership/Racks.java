@@ -27,6 +27,11 @@ public final class Racks {
         return of(seat).equals(own);
     }
 
+    /** Whether they are one seat, or have named the same rack. */
+    public boolean areTogether(String one, String other) {
+        return one.equals(other) || (!of(one).isEmpty() && of(one).equals(of(other)));
+    }
+
     public Map<String, String> named(ClusterConfig config) {
         Map<String, String> named = new TreeMap<>();
         config.allSeats().stream().filter(seat -> !of(seat).isEmpty()).forEach(seat -> named.put(seat, of(seat)));

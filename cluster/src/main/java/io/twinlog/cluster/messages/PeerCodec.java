@@ -161,12 +161,16 @@ public final class PeerCodec {
                 out.writeByte(LINK_TRIAL).writeVarLong(m.bytes()).writeVarLong(m.nanos());
             case BadCheckpoint _ -> out.writeByte(BAD_CHECKPOINT);
             case WarmUp _ -> out.writeByte(WARM_UP);
-            case Probe m ->
+            case Probe m -> {
                 out.writeByte(PROBE)
                         .writeLong(m.sentAt())
                         .writeBoolean(m.callsExamination())
                         .writeBoolean(m.sick())
                         .writeBoolean(m.overloaded());
+                if (!m.faltering().isEmpty()) {
+                    out.writeList(m.faltering(), (seat, to) -> to.writeString(seat));
+                }
+            }
             case ProbeReply m -> {
                 out.writeByte(PROBE_REPLY)
                         .writeLong(m.sentAt())
@@ -295,7 +299,13 @@ public final class PeerCodec {
             case LINK_TRIAL -> new LinkTrial(in.readVarInt(), in.readVarLong());
             case BAD_CHECKPOINT -> new BadCheckpoint();
             case WARM_UP -> new WarmUp();
-            case PROBE -> new Probe(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
+            case PROBE ->
+                new Probe(
+                        in.readLong(),
+                        in.readBoolean(),
+                        in.readBoolean(),
+                        in.readBoolean(),
+                        in.hasRemaining() ? in.readList(ByteSource::readString) : List.of());
             case PROBE_REPLY ->
                 new ProbeReply(
                         in.readLong(), in.readBoolean(), in.readVarLong(), Optionals.read(in, HealthReport::read));

@@ -180,8 +180,10 @@ public sealed interface PeerMessage {
      * @param callsExamination whether the sender leads, and wants the receiver to probe the others too
      * @param sick whether the sender is about to give up the lead because its machine is sick
      * @param overloaded whether it keeps the lead because its trouble came with the load
+     * @param faltering the seats whose zone the sender, which leads, finds to falter
      */
-    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded) implements PeerMessage {}
+    record Probe(long sentAt, boolean callsExamination, boolean sick, boolean overloaded, List<String> faltering)
+            implements PeerMessage {}
 
     /**
      * @param timed whether the sender was watching its loop

@@ -342,6 +342,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
+    public boolean isOnProbation() {
+        return participant.isOnProbation();
+    }
+
+    @Override
     public long requestReadIndex() {
         RaftGroup group = memoryGroup();
         if (group == null || featureLevel() < FeatureLevel.RELEASE_0_8) {

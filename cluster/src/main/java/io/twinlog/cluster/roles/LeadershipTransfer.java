@@ -158,6 +158,7 @@ final class LeadershipTransfer {
                 .filter(peer -> votes(disk, peer.disk()).isPresent()
                         && votes(memory, peer.process()).isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
+                        .thenComparing(peer -> !peer.isOnProbation())
                         // Only a slow link makes it matter who has the most. Otherwise an heir is best, being warm.
                         .thenComparing(peer -> memory.control().isQueued() ? acknowledged(memory, peer.process()) : 0)
                         .thenComparing(
@@ -231,6 +232,7 @@ final class LeadershipTransfer {
                         .isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().leadsMemory())
                         .thenComparing(peer -> !peer.wasSick())
+                        .thenComparing(peer -> !peer.isOnProbation())
                         .thenComparing(peer -> peer.report().memoryLed())
                         .thenComparing(
                                 peer -> peer.seat,

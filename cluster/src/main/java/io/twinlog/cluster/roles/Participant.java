@@ -18,6 +18,11 @@ sealed interface Participant extends MemorySource.Origin permits SeatedNode, Rea
     /** See {@link Logs#following}. */
     boolean following();
 
+    /** See {@link Logs#isOnProbation}. */
+    default boolean isOnProbation() {
+        return false;
+    }
+
     /** See {@link Logs#rebuildMemory}. */
     void rebuildMemory();
 

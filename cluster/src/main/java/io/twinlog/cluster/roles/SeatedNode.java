@@ -257,6 +257,11 @@ final class SeatedNode implements Participant {
     }
 
     @Override
+    public boolean isOnProbation() {
+        return healthCheck.isOnProbation();
+    }
+
+    @Override
     public void rebuildMemory() {
         RaftGroup memory = members.memoryGroup();
         if (memory != null && !memory.raft.needsCopy()) {
@@ -440,7 +445,7 @@ final class SeatedNode implements Participant {
 
     private void reviewDisk(DiskMember member, NodeState own) {
         member.group.raft.setWilling(willing());
-        member.group.raft.setReluctant(healthCheck.wasSick() || !own.diskHealthy());
+        member.group.raft.setReluctant(healthCheck.wasSick() || isOnProbation() || !own.diskHealthy());
         if (own.leadsDisk()) {
             if (!stopping) {
                 voters.tendDisk(member);
@@ -453,7 +458,7 @@ final class SeatedNode implements Participant {
 
     private void reviewMemory(RaftGroup group) {
         group.raft.setWilling(willing());
-        group.raft.setReluctant(healthCheck.wasSick());
+        group.raft.setReluctant(healthCheck.wasSick() || isOnProbation());
         if (group.raft.isLeader()) {
             voters.tendMemory(group);
             handOvers.followDiskLeader(group, members.diskLeader());

@@ -59,7 +59,7 @@ class ProbesTest {
     private Probe send() {
         follower.examine();
         fromLeader.onSent(machine.now);
-        return new Probe(machine.now, false, false, false);
+        return new Probe(machine.now, false, false, false, List.of());
     }
 
     private void pollAfter(long nanos) {

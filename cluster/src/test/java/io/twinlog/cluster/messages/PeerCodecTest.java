@@ -239,7 +239,7 @@ class PeerCodecTest {
                 new OrderReply(1, true, new AdminResult(false, "no")),
                 new PeerMessage.LargeProbe(5, true, new byte[3]),
                 new PeerMessage.LinkTrial(5, 6),
-                new PeerMessage.Probe(5, true, false, true),
+                new PeerMessage.Probe(5, true, false, true, List.of()),
                 new PeerMessage.ProbeReply(5, true, 7, new HealthReport(1, 2, 3)),
                 new PeerMessage.ProbeReply(5, false, 0, null),
                 new WarmUp());

@@ -295,6 +295,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         memory().setClusterId(logs.clusterId());
         memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.lastDiskIndex());
+        workerGroup.noteProbation(logs.isOnProbation());
         noteSite();
         if (!safepoint.isStopped()) {
             return;

@@ -73,6 +73,7 @@ public final class Session {
     private long clockLeadMicros = Long.MIN_VALUE;
 
     private int clientCountTold;
+    private boolean probationTold;
     private boolean reading = true;
     private boolean hungUp;
     private boolean closed;
@@ -201,6 +202,7 @@ public final class Session {
             tellTime();
             tellClientCount();
         }
+        tellProbation();
         worker.shedBy(frame.expiresNanos);
         intake.onFrame();
     }
@@ -267,6 +269,13 @@ public final class Session {
         }
     }
 
+    private void tellProbation() {
+        if (place.isOnProbation() != probationTold && version >= Wire.RELEASE_0_9_VERSION) {
+            probationTold = !probationTold;
+            outbox.send(new Reply.Probation(probationTold));
+        }
+    }
+
     /** A reply from the loop, made when this schema was the last committed. */
     void deliver(Reply reply, Schema schema) {
         if (reply instanceof Reply.Done
@@ -300,6 +309,7 @@ public final class Session {
         if (first && version != 0) {
             tellTime();
             tellClientCount();
+            tellProbation();
             offerSchema();
             receive(ByteBuffer.allocate(0));
         }

@@ -46,6 +46,7 @@ public final class WorkerGroup {
 
     private volatile TableView view = new TableView.Unfit();
     private volatile boolean following;
+    private volatile boolean onProbation;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -129,6 +130,17 @@ public final class WorkerGroup {
         if (pong.epoch() != epoch || pong.diskPosition() != diskPosition) {
             pong = new Reply.Pong(epoch, diskPosition);
         }
+    }
+
+    public void noteProbation(boolean isOnProbation) {
+        if (onProbation != isOnProbation) {
+            onProbation = isOnProbation;
+        }
+    }
+
+    /** Whether readers would do better at another node. */
+    boolean isOnProbation() {
+        return onProbation;
     }
 
     /** The last that was committed here. */

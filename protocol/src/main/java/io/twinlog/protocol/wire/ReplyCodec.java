@@ -43,6 +43,7 @@ public final class ReplyCodec {
     private static final int DONE_WITH_COUNTERPART = 25;
     private static final int WELCOME_WITH_SITE = 30;
     private static final int DISK_CREDIT = 26;
+    private static final int PROBATION = 27;
     /** Stands before a reply to watches, with the last disk commit that was published by that reply's version. */
     private static final int CURSOR = 40;
 
@@ -83,6 +84,8 @@ public final class ReplyCodec {
             out.writeByte(DISK_CREDIT).writeVarLong(credit.through()).writeVarLong(credit.bytes());
         } else if (reply instanceof Reply.ClientCount count) {
             out.writeByte(CLIENT_COUNT).writeVarLong(count.clients());
+        } else if (reply instanceof Reply.Probation probation) {
+            out.writeByte(PROBATION).writeBoolean(probation.lasts());
         } else if (reply instanceof Reply.Outgrown outgrown) {
             out.writeByte(OUTGROWN).writeVarLong(outgrown.sequence()).writeVarLong(outgrown.resultBytes());
         } else if (reply instanceof Reply.Welcome welcome) {
@@ -166,6 +169,7 @@ public final class ReplyCodec {
             case CREDIT -> new Reply.Credit(in.readVarLong());
             case DISK_CREDIT -> new Reply.DiskCredit(in.readVarLong(), in.readVarLong());
             case OUTGROWN -> new Reply.Outgrown(in.readVarLong(), in.readVarInt());
+            case PROBATION -> new Reply.Probation(in.readBoolean());
             case CLIENT_COUNT -> new Reply.ClientCount(in.readVarInt());
             case WELCOME, WELCOME_WITH_ADDRESS, WELCOME_WITH_SITE ->
                 new Reply.Welcome(

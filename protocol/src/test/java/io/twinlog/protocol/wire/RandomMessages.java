@@ -124,6 +124,7 @@ final class RandomMessages {
                     new Reply.Pong(number(), number()),
                     new Reply.Clock(number()),
                     new Reply.ClientCount(count()),
+                    new Reply.Probation(count() % 2 == 0),
                     new Reply.Credit(number()),
                     new Reply.DiskCredit(number(), number()),
                     new Reply.Outgrown(number(), (int) (number() & Integer.MAX_VALUE)),

@@ -64,6 +64,7 @@ final class RawClient implements AutoCloseable {
         Reply reply = ReplyCodec.read(frame);
         return reply instanceof Reply.Clock
                         || reply instanceof Reply.ClientCount
+                        || reply instanceof Reply.Probation
                         || reply instanceof Reply.Credit
                         || reply instanceof Reply.DiskCredit
                 ? next()

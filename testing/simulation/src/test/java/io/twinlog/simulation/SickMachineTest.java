@@ -287,6 +287,19 @@ class SickMachineTest {
         assertThat(leaders).hasSize(1);
     }
 
+    /** A crowded host serves the threads that sleep most first, so whichever node leads is the latest. */
+    @Test
+    void theLeadStaysOnAHostThatKeepsEveryNodeWaitingAndItsLeaderLongest() {
+        start(5, Sickness.STARVED);
+        for (int tenth = 0; tenth < 100; tenth++) {
+            for (SimulatedNode node : cluster.nodes()) {
+                node.setLongestWakeUp((node == leaders.getLast() ? 90 : 8) * MILLISECOND);
+            }
+            run(100 * MILLISECOND);
+        }
+        assertThat(leaders).hasSize(1);
+    }
+
     /** The nodes run for a fifth of each period, as under a processor quota. */
     private void runRationed(List<SimulatedNode> nodes, long period, long duration) {
         for (long elapsed = 0; elapsed < duration; elapsed += period) {

@@ -60,7 +60,9 @@ class ZonesTest {
     void streamsThatStallApartEachWaitForTheirShareOfTheTimeAndSeldomTogether() {
         Stalls stalls = new Stalls(100, 1000, Direction.BOTH, 7, true);
 
-        long one = LongStream.range(0, 1_000_000).filter(now -> stalls.waitAt(now, 1) > 0).count();
+        long one = LongStream.range(0, 1_000_000)
+                .filter(now -> stalls.waitAt(now, 1) > 0)
+                .count();
         long both = LongStream.range(0, 1_000_000)
                 .filter(now -> stalls.waitAt(now, 1) > 0 && stalls.waitAt(now, 2) > 0)
                 .count();

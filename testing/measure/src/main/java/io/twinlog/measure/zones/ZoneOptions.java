@@ -68,7 +68,9 @@ public final class ZoneOptions {
             description = "Make the stalls irregular. Default: 0, for regular ones.")
     long stallSeed;
 
-    @Option(names = "--stall-apart", description = "Each connection stalls by itself, at random times and for random lengths.")
+    @Option(
+            names = "--stall-apart",
+            description = "Each connection stalls by itself, at random times and for random lengths.")
     boolean stallApart;
 
     @Option(names = "--spells", paramLabel = "N", description = "Of stalls. Default: ${DEFAULT-VALUE}.")

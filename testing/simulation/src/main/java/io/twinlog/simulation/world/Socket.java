@@ -132,7 +132,8 @@ public final class Socket {
     }
 
     private void enqueue(byte[] bytes) {
-        unsent.add(new Piece(bytes, world.now() + network.cross(owner.host(), other.owner.host(), stream, bytes.length)));
+        unsent.add(
+                new Piece(bytes, world.now() + network.cross(owner.host(), other.owner.host(), stream, bytes.length)));
         unsentBytes += bytes.length;
         if (!sending) {
             sending = true;

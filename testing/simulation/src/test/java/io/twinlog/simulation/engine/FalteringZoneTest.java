@@ -30,6 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FalteringZoneTest {
     private static final Stalls USUAL = Stalls.regular(300 * MILLISECOND, 500 * MILLISECOND, Direction.BOTH);
 
+    private static final Stalls APART = new Stalls(200 * MILLISECOND, SECOND, Direction.BOTH, 1, true);
+
     private final Zones zones = new Zones(3, 3 * MILLISECOND, 100 * MICROSECOND);
     private final SimulatedCluster cluster = SimulatedCluster.startInZones(Long.getLong("seed", 1), 9, zones);
 
@@ -69,6 +71,45 @@ class FalteringZoneTest {
         assertQuickAfterTwoSeconds((leader.host().zone() + 1) % 3, stalls);
 
         assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+    }
+
+    /** The first stalls come at random too, and the lead leaves only after four that the followers did not share. */
+    @ParameterizedTest
+    @CsvSource({"200,1000,BOTH,1", "100,300,BOTH,2", "60,500,IN,3", "400,800,OUT,4"})
+    void callsAreSoonQuickAgainWhenEachConnectionOfTheLockManagersZoneStallsByItself(
+            int millis, int everyMillis, Direction direction, long seed) {
+        int sick = cluster.awaitLeader().host().zone();
+        Stalls stalls = new Stalls(millis * MILLISECOND, everyMillis * MILLISECOND, direction, seed, true);
+
+        assertQuickAfter(3 * SECOND, sick, stalls);
+
+        assertThat(cluster.awaitLeader().host().zone()).isNotEqualTo(sick);
+    }
+
+    @Test
+    void aZoneWhoseConnectionsStallByThemselvesGetsNoReadersAndNoLeadUntilItHasLongBeenWell() {
+        SimulatedNode leader = cluster.awaitLeader();
+        int sick = (leader.host().zone() + 1) % 3;
+        List<Twinlog> clients = clientsOutside(sick);
+        zones.falter(sick, APART, cluster.world().now());
+        var _ = slowestOver(clients, 3 * SECOND);
+
+        assertThat(cluster.nodes())
+                .allMatch(node ->
+                        node.node().cluster().isOnProbation() == (node.host().zone() == sick));
+        assertQuickFor(clients, 2 * SECOND);
+
+        leader.kill();
+        assertThat(cluster.awaitLeader().host().zone()).isNotEqualTo(sick);
+        zones.recover(sick);
+        cluster.runFor(40 * SECOND);
+        assertThat(cluster.nodesExcept(List.of(leader)))
+                .noneMatch(node -> node.node().cluster().isOnProbation());
+    }
+
+    @Test
+    void theLeadStaysWhenEveryZonesConnectionsStallByThemselves() {
+        assertTheLeadStaysWhenAllFalter(APART);
     }
 
     @Test
@@ -129,9 +170,13 @@ class FalteringZoneTest {
     }
 
     private List<Twinlog> assertQuickAfterTwoSeconds(int sick, Stalls stalls) {
+        return assertQuickAfter(2 * SECOND, sick, stalls);
+    }
+
+    private List<Twinlog> assertQuickAfter(long toAdapt, int sick, Stalls stalls) {
         List<Twinlog> clients = clientsOutside(sick);
         zones.falter(sick, stalls, cluster.world().now());
-        var _ = slowestOver(clients, 2 * SECOND);
+        var _ = slowestOver(clients, toAdapt);
         assertQuickFor(clients, 4 * SECOND);
         return clients;
     }
