@@ -1,5 +1,7 @@
 # One measure of a link's health
 
+> **Overturned in part.** A zone is now judged by [the delay that its stalls add](lossy-zones.md), and `Outages` is gone.
+
 ## The problem
 
 Every part judged a link as either up or silent, by fixed times. Real links fail in between: they stall for a while and come back, or they are simply long.
