@@ -489,11 +489,15 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     await site.twinlog("put mqtt_policies subject=user:neighbour subscribe=last");
     await unbound("neighbour", "pay.#");
     assert.deepEqual(await receivedBy("til~de", ["door/a~b"]), ["door/a~b 7", "last 7"]);
-
-    await site.twinlog("put mqtt_policies subject=user:til~de subscribe=last");
-    await assert.rejects(site.connect(port, "til~de", { username: "til~de", clean: false }), { code: 4 });
     await manage("DELETE", "queues/%2F/mqtt-subscription-til~deqos1");
-    await site.connect(port, "til~de", { username: "til~de", clean: false });
+  });
+
+  test("nor is it resumed if it may be forbidden", async () => {
+    await leaveUnlistableSession("hidden");
+    await site.twinlog("put mqtt_policies subject=user:hidden subscribe=last");
+    await assert.rejects(site.connect(port, "hidden", { username: "hidden", clean: false }), { code: 4 });
+    await manage("DELETE", "queues/%2F/mqtt-subscription-hiddenqos1");
+    await site.connect(port, "hidden", { username: "hidden", clean: false });
   });
 
   test("nor does its own session lock its device out after a loss", { todo: "a known bug" }, async (t) => {
