@@ -35,6 +35,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Getting past the leader's link](leaders-link.md) (overturned in part)
 - [How the memory log reaches eight followers](fan-out.md) (overturned)
 - [Direct delivery across zones](direct-delivery.md)
+- [A zone that loses packets](lossy-zones.md)
 - [One measure of a link's health](link-health.md)
 - [A follower's current read in one round trip](current-reads.md)
 - [Where a call's time goes at high rates](latency-at-high-rates.md) (overturned in part)
@@ -80,6 +81,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Ten thousand watches](many-watches.md)
 - [Coming back: restarts, copies and lost zones](coming-back.md) (overturned in part)
 - [Where a recovery's seconds go](recovery-timelines.md)
+- [Failures at full size](failures-at-full-size.md)
 - [What a call costs the client](client-cost.md)
 - [The processor at the brief's load](light-load.md) (overturned in part)
 - [Entries that leave no garbage, and followers that wake less](entry-ring.md)
@@ -133,6 +135,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [What Artemis does with the session of a device that has moved](moving-sessions-on-artemis.md)
 - [What Aedes does with the queue of an outdated session](backlogs-on-aedes.md)
 - [One sequence for a CONNECT, and brokers in the simulator](one-connect-sequence.md)
+- [Who owns a receipt of QoS 2, and when it ends](when-a-receipt-ends.md)
 - [Ending a right on every broker](ending-rights.md)
 - [Shared and exclusive queues](shared-queues.md)
 - [What a client sends before its CONNACK](packets-before-the-connack.md)
@@ -149,6 +152,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 ## Testing and measuring
 
 - [Every bug, and its state](bugs/README.md)
+- The arguments that no fix exists, read again: [the store](no-fix-arguments-store.md), [Artemis](no-fix-arguments-artemis.md), and [the agent](no-fix-arguments-agent.md)
 - [What the fixes of 0.5.0 cost](costs-0.5.md)
 - [The targets of 0.4, met and missed](targets-0.4.md)
 - [The simulator, and whether it has teeth](simulator.md)
