@@ -426,6 +426,28 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     });
   }
 
+  for (const isPublished of [false, true]) {
+    test(`is heard once on Redis, though its broker died ${isPublished ? "after" : "before"} it had published`, async (t) => {
+      const id = `halfway-${isPublished}`;
+      const heard = await listen(id, "twin");
+      const first = await RawDevice.connect(brokers.redis.port, id);
+      await first.subscribe("orders");
+      if (isPublished) {
+        await first.publish(id, "once");
+      } else {
+        const stuck = t.mock.method(brokers.redis.persistence, "subscriptionsByTopic", () => new Promise(() => {}));
+        first.send({ cmd: "publish", topic: id, payload: "once", qos: 2, messageId: 1 });
+        await until(() => stuck.mock.callCount() > 0);
+        stuck.mock.restore();
+      }
+      first.leave();
+      await until(async () => (await site.brokersOf(id)).length === 0);
+      await site.twinlog(`update mqtt_sessions client=${id} receipts=`);
+      await (await RawDevice.connect(brokers.twin.port, id)).publish(id, "once", true);
+      assert.deepEqual(await heard(), ["once"]);
+    });
+  }
+
   test("is heard if it has forgotten its message and leaves at once", { todo: "a known bug" }, async () => {
     const heard = await listen("hasty", "other");
     await (await RawDevice.connect(brokers.memory.port, "hasty")).publish("hasty", "same");

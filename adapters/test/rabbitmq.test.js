@@ -755,6 +755,20 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     assert.deepEqual([device.received, clean.received, await receivedBy("early", [])], [[], [], ["last 7"]]);
   });
 
+  test("nor one whose permission has gone and come back", async () => {
+    await site.twinlog("put mqtt_policies subject=user:ops publish=none");
+    await until(async () => (await askToBind("brief", "*.depth")) === "allow");
+    const device = await site.connect(port, "brief", { username: "brief" });
+    await device.subscribeAsync("+/depth", { qos: 1 });
+    const sender = await site.connect(port, "o1", { username: "ops" });
+    const granting = site.twinlog("put mqtt_policies subject=user:ops publish=none,$late/#");
+    const question = "topic?username=ops&name=amq.topic&permission=write&routing_key=%24late.depth";
+    await until(async () => (await (await ask(question)).text()) === "allow");
+    await Promise.all([sender.publishAsync("$late/depth", "7", { qos: 1 }), granting]);
+    await until(() => !device.connected);
+    assert.deepEqual(device.received, []);
+  });
+
   for (const moment of ["up", "down"]) {
     test(`nor by a wildcard that it binds again, if the permission came while the agent was ${moment}`, async () => {
       const [username, filter] = [`renews-${moment}`, `+/${moment}`];

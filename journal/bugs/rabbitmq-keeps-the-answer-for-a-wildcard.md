@@ -10,4 +10,4 @@
 
 **Cost.** Such a user is closed even if its own wildcards were narrower than its permission. A new `$` permission lists the bindings twice.
 
-**Test.** "nor by a wildcard that it binds again" in `rabbitmq.test.js`.
+**Test.** "nor by a wildcard that it binds again" and "nor one whose permission has gone and come back" in `rabbitmq.test.js`.

@@ -66,8 +66,8 @@ export class CarriedReceipts {
       const repeated = get(client, packet).then(async (stored) => {
         const [storedDigest, origin] = stored.clientId?.split(/ (.*)/) ?? [digestOf(stored)];
         // Some clients set no DUP. They are believed while Twinlog too has the number open, unless a restore has brought it back.
-        if (storedDigest === digest && (packet.dup || (isOpen && origin === book.origin))) return stored;
-        // That one had been released when a paused broker stored it, or a restore has undone its end.
+        if (storedDigest === digest && (isOpen ? origin === book.origin : packet.dup && !stored.nl)) return stored;
+        // That one was never published, or had been released when a paused broker stored it, or a restore has undone its end.
         await store.incomingDelPacket(client, packet);
         throw new Error("no such packet");
       });
@@ -75,16 +75,30 @@ export class CarriedReceipts {
       repeated.catch(() => book.digests.delete(packet.messageId));
       return this.#accept(book, packet, repeated);
     };
-    // Aedes publishes whatever it has stored. A store keeps only Aedes's fields, and has no use for `clientId` here.
+    /**
+     * A store keeps only Aedes's fields, and has no use for these two here.
+     * @type {(client: Owner, packet: Packet, book: Book, isUnpublished: boolean) => Promise<void>}
+     */
+    const save = (client, packet, { origin }, isUnpublished) =>
+      put(client, { ...packet, clientId: `${this.#digests.get(packet)} ${origin}`, nl: isUnpublished });
+    // Aedes publishes whatever it has stored, unless it is killed in between. Redis would outlast that, and drop the repeat.
     store.incomingStorePacket = (client, packet) => {
       const book = this.#books.get(client);
       if (!book || !this.#digests.has(packet)) return put(client, packet);
       list("sadd", client, packet);
-      return this.#accept(
-        book,
-        packet,
-        put(client, { ...packet, clientId: `${this.#digests.get(packet)} ${book.origin}` }),
-      );
+      return this.#accept(book, packet, save(client, packet, book, !!redis));
+    };
+    const publish = /** @type {(...words: any[]) => void} */ (broker.publish.bind(broker));
+    broker.publish = (/** @type {any[]} */ ...words) => {
+      const [packet, client, done] = words;
+      const book = redis && this.#digests.has(packet) && this.#books.get(client);
+      if (!book) return publish(...words);
+      publish(packet, client, (/** @type {Error | undefined} */ error) => {
+        if (error) book.digests.delete(packet.messageId);
+        else if (!client.closed && book.digests.has(packet.messageId))
+          save(client, packet, book, false).catch(() => {});
+        done(error);
+      });
     };
     broker.on("connackSent", ({ sessionPresent }, client) => {
       const book = this.#books.get(client);
@@ -182,7 +196,7 @@ export class CarriedReceipts {
       for (const messageId of new Set([...book.unclaimed, ...listed.map(Number)])) {
         const stored = await this.#get(client, { cmd: "publish", messageId }).catch(() => undefined);
         if (book.used?.has(messageId)) continue;
-        if (stored && !book.digests.has(messageId)) {
+        if (stored && !stored.nl && !book.digests.has(messageId)) {
           book.digests.set(messageId, stored.clientId?.split(" ")[0] ?? digestOf(stored));
           book.unclaimed.add(messageId);
         }

@@ -6,6 +6,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class KnownValues {
     private CompletableFuture<Set<String>> reading = CompletableFuture.completedFuture(Set.of());
     private CompletableFuture<?> upkeep = CompletableFuture.completedFuture(true);
     private final AtomicLong growths = new AtomicLong();
+    private final Set<String> dropped = new HashSet<>();
     private volatile @Nullable Set<String> known;
     private volatile @Nullable Watch watch;
     private volatile boolean hasMissedChanges;
@@ -60,6 +62,24 @@ final class KnownValues {
         return growths.get();
     }
 
+    /** Those that {@link #all} has lost since the last call, though it may have them again. */
+    synchronized Set<String> takeDropped() {
+        Set<String> taken = Set.copyOf(dropped);
+        dropped.clear();
+        return taken;
+    }
+
+    private synchronized void replaceKnown(Set<String> found) {
+        Set<String> former = known;
+        known = found;
+        if (former != null) {
+            former.stream().filter(value -> !found.contains(value)).forEach(dropped::add);
+            if (!former.containsAll(found)) {
+                growths.incrementAndGet();
+            }
+        }
+    }
+
     private void keepUp() {
         while (!db.get().isClosed()) {
             readIfDue();
@@ -82,11 +102,7 @@ final class KnownValues {
             Watch next = db.get().watch(table, List.of(), null, event -> onEvent(event, found));
             spare = next;
             restNanos = REST_NANOS_PER_ROW * scanInto(found);
-            Set<String> former = known;
-            known = found;
-            if (former != null && !former.containsAll(found)) {
-                growths.incrementAndGet();
-            }
+            replaceKnown(found);
             spare = watch;
             watch = next;
             return found;

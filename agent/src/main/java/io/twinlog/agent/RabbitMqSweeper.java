@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,12 @@ final class RabbitMqSweeper implements AutoCloseable {
 
     private void sweepIfDue() {
         long growths = topics.dollarGrowths().join();
+        // A wildcard may have been allowed while one was gone, so it is new if it comes back.
+        Set<String> dropped = topics.takeDroppedDollarRules();
+        if (!dropped.isEmpty()) {
+            closedFor = without(closedFor, dropped);
+            sweptRules = without(sweptRules, dropped);
+        }
         if (isDue.getAndSet(false) || growths > sweptGrowths || System.nanoTime() - sweptAtNanos > PERIOD_NANOS) {
             Set<String> rules = Set.copyOf(topics.dollarRules().join());
             try {
@@ -128,6 +135,12 @@ final class RabbitMqSweeper implements AutoCloseable {
         nextSweep = new CompletableFuture<>();
         done.complete(true);
         stampSome();
+    }
+
+    private static @Nullable Set<String> without(@Nullable Set<String> rules, Set<String> dropped) {
+        return rules == null
+                ? null
+                : rules.stream().filter(rule -> !dropped.contains(rule)).collect(Collectors.toSet());
     }
 
     /**

@@ -130,6 +130,11 @@ final class RabbitMqTopics {
         return dollarRules.all();
     }
 
+    /** See {@link KnownValues#takeDropped}. */
+    Set<String> takeDroppedDollarRules() {
+        return dollarRules.takeDropped();
+    }
+
     /** A number that rises whenever a permission names a new {@code $} topic. */
     CompletableFuture<Long> dollarGrowths() {
         return dollarRules.all().thenApply(_ -> dollarRules.growths());
