@@ -154,13 +154,15 @@ The third run lost the zone of the two slowest machines, and kept its lock manag
 | Three rejoin: the joiners | 10 | 11 | 3 | 1 | 9 | 66 | 42 / 56 / 2 | 16 |
 | Followers | 9 | 12 | 0 | 1 | 19 | 59 | 53 / 44 / 2 | |
 
+![The wave's rate and p99 in each second after the lock manager's zone is cut off, in the second run](lost-zone.svg)
+
 ### A slow follower falls out
 
 Now there is a tail, and the last were slower machines. In the second run one with 44% steal fell out of the log during the load, and copied the tables for 308 s. Another, with 39%, fell out during the lost zone, and copied for 490 s.
 **That left a bare majority for as long as the zone was away.** None had fallen out in the first run, which was slower.
 
 So the contest now stops while any follower is 200 ms behind, and the lock manager rotates as it did before. **That did not cure it.** In the third run a machine with 50% steal fell out of the load under rotation. It took in about 60 MB/s of a log of 80, and its copy began again three times.
-Rotation keeps a follower only by being slow, and nothing else waits for one that is over 1.6 s behind. This is the [open bug](bugs/a-much-slower-follower-falls-out.md). The rule stays, so that the contest adds nothing to it.
+Rotation keeps a follower only by being slow, and nothing else waits for one that is over 1.6 s behind. That [bug](bugs/a-much-slower-follower-falls-out.md) has [since been fixed](failures-at-full-size.md), and the rule is gone.
 
 ## Pushing it
 

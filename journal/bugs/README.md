@@ -346,6 +346,7 @@ A bug that touches several parts stands under one of them.
 | [The locks that runs needed filled the heap](n5-needed-locks-fill-the-heap.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [Under overload, a much slower follower fell out](a-much-slower-follower-falls-out.md) | Fixed |
+| [A new lock manager began a warm-up](a-new-lock-manager-begins-a-warm-up.md) | Fixed |
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [Under overload, nodes spent their time on refusing reads](refusing-reads-takes-a-nodes-time.md) | Fixed |
 | [Watchers across a migration filled the heap](former-definitions-fill-the-heap.md) | Fixed |

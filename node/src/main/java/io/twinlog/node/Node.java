@@ -138,7 +138,7 @@ public final class Node implements AutoCloseable {
             reviewHeirAtNanos = now + HEIR_REVIEW_NANOS;
             heir = Succession.isHeir(cluster.status());
         }
-        return heir;
+        return heir && cluster.leadership() == 0;
     }
 
     /** Ends a pass. Returns the nanoseconds until the next is due; zero means at once. */

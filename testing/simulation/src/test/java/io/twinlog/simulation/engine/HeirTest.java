@@ -42,6 +42,16 @@ class HeirTest extends EngineScenario {
         assertThat(status(manager()).cacheMisses()).isZero();
     }
 
+    /** It would begin a warm-up when it has the least time for one. */
+    @Test
+    void aNodeThatHasJustTakenOverIsNoHeir() {
+        cluster.runFor(2 * SECOND);
+
+        manager().kill();
+
+        assertThat(cluster.awaitLeader().node().isHeir()).isFalse();
+    }
+
     @Test
     void anHeirWhoseCacheIsWarmSeldomAsksForTheKeys() {
         load(10 * ROWS, (steps, number) -> steps.put(DISK, row(numbered(number), 1)));
