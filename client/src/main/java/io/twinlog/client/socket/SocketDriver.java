@@ -103,9 +103,7 @@ public final class SocketDriver implements Driver {
     }
 
     @Override
-    public void hurry() {
-        bell.hurry();
-    }
+    public void hurry() {}
 
     @Override
     public void schedule(long delayNanos, Runnable task) {

@@ -3,6 +3,7 @@ package io.twinlog.client.socket;
 import io.twinlog.client.port.Link;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import io.twinlog.protocol.Command;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -48,6 +49,7 @@ final class SocketLink implements Link {
     private long lastCallWritten;
     private long lastCallAnswered;
     private long lastWrittenNanos;
+    private boolean urgent;
     private boolean owed;
     private boolean closed;
 
@@ -182,6 +184,7 @@ final class SocketLink implements Link {
         if (!closed) {
             if (request instanceof Request.Call call) {
                 lastCallQueued = call.sequence();
+                urgent |= call.command() instanceof Command.Part;
             }
             filling.add(request);
             flushSoon();
@@ -199,7 +202,7 @@ final class SocketLink implements Link {
 
     /** Whether it waits for the answer to a call that it wrote after this time, and has little to send. */
     boolean isOwedAnswerSince(long nanos) {
-        return owed && lastWrittenNanos - nanos > 0 && filling.size() + unwritten.remaining() < GATHERED_BYTES;
+        return !urgent && owed && lastWrittenNanos - nanos > 0 && filling.size() + unwritten.remaining() < GATHERED_BYTES;
     }
 
     @Override
@@ -221,6 +224,7 @@ final class SocketLink implements Link {
 
     void flush() {
         flushPending = false;
+        urgent = false;
         if (closed || stream == null || key == null) {
             return;
         }
