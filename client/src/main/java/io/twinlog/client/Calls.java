@@ -186,7 +186,6 @@ record Calls(
     private final class Submission extends Call implements Runnable, Warmable {
         private final Callback callback;
         private final boolean fitsButForItsRecord;
-        private final boolean isPart;
         private boolean answered;
 
         Submission(
@@ -197,7 +196,6 @@ record Calls(
                 Callback callback) {
             super(command, statement, hasEffect, terms);
             this.callback = callback;
-            this.isPart = command instanceof Command.Part;
             this.room = room();
             this.fitsButForItsRecord = bytes() > Limits.REQUEST_BYTES
                     && bytes() <= Limits.REQUEST_BYTES + KeyedRequests.SPARE_REQUEST_BYTES
@@ -228,8 +226,6 @@ record Calls(
                 refuse(
                         ErrorCode.OVERLOADED,
                         "this client's unanswered calls hold " + Backlog.MOST_BYTES + " bytes, the limit");
-            } else if (isPart) {
-                driver().execute(this);
             } else {
                 driver().executeSoon(this);
             }

@@ -103,7 +103,9 @@ public final class SocketDriver implements Driver {
     }
 
     @Override
-    public void hurry() {}
+    public void hurry() {
+        bell.hurry();
+    }
 
     @Override
     public void schedule(long delayNanos, Runnable task) {

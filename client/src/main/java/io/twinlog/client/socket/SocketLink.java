@@ -3,7 +3,6 @@ package io.twinlog.client.socket;
 import io.twinlog.client.port.Link;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
-import io.twinlog.protocol.Command;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
@@ -49,7 +48,6 @@ final class SocketLink implements Link {
     private long lastCallWritten;
     private long lastCallAnswered;
     private long lastWrittenNanos;
-    private boolean urgent;
     private boolean owed;
     private boolean closed;
 
@@ -184,7 +182,6 @@ final class SocketLink implements Link {
         if (!closed) {
             if (request instanceof Request.Call call) {
                 lastCallQueued = call.sequence();
-                urgent |= call.command() instanceof Command.Part;
             }
             filling.add(request);
             flushSoon();
@@ -202,7 +199,7 @@ final class SocketLink implements Link {
 
     /** Whether it waits for the answer to a call that it wrote after this time, and has little to send. */
     boolean isOwedAnswerSince(long nanos) {
-        return !urgent && owed && lastWrittenNanos - nanos > 0 && filling.size() + unwritten.remaining() < GATHERED_BYTES;
+        return owed && lastWrittenNanos - nanos > 0 && filling.size() + unwritten.remaining() < GATHERED_BYTES;
     }
 
     @Override
@@ -224,7 +221,6 @@ final class SocketLink implements Link {
 
     void flush() {
         flushPending = false;
-        urgent = false;
         if (closed || stream == null || key == null) {
             return;
         }

@@ -80,7 +80,7 @@ final class RocksOptions implements AutoCloseable {
             // A file with the last rows and the newest changes would span all older changes, and its merge rewrite
             // them.
             options.setSstPartitionerFactory(byFirstByte);
-            tables.setBlockSize(4 << 10)
+            tables.setBlockSize(BLOCK_BYTES)
                     .setMetadataBlockSize(BLOCK_BYTES)
                     .setIndexBlockRestartInterval(KEYS_THAT_SHARE_A_PREFIX);
         } else {
