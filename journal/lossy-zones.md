@@ -35,7 +35,7 @@ A client keeps to a node that `readFrom` names, which may be in its own zone.
 
 ## Results
 
-In the simulator twelve clients in the two sound zones wrote and read. The figures are the seconds until the lead had left, over four seeds before and five after. The later start of the examination was still in these.
+In the simulator twelve clients in the two sound zones wrote and read. The figures are the seconds until the lead had left, over four seeds before and five after. These are from before the examination began at an overdue probe.
 
 | mean stall / period, ms | nine nodes, before | after | three nodes, before | after |
 | --- | --- | --- | --- | --- |
@@ -55,6 +55,7 @@ On nine real nodes with TLS and 3.4 ms between zones, on a quiet host, `bench me
 | 200 ms apart in each second, at 30,000 a second, before. The heirs were still cold | 287, 918, 278, 686, 538, 498, 941, 1,519, 1,712, 27 |
 | The same, after | 417, 468, 20, 17, 15, 17, 18 |
 | One write in a hundred waits 200 ms, at 10,000 a second. Nothing was tuned to this | 515, 540, 508, 20, 17, 17, 14 |
+| In a zone of followers, 120 ms apart in each 700, at 10,000 a second and 3,000 look-ups. Not tuned to either | 17, 15, 16, 14, 14, 15. From the third second on, that of look-ups was at most 25 |
 
 **What stands in the way of 2 s** is the number of stalls. Four must be seen while the followers watch, and the hand-over crosses the same links. Three nodes have two such links where nine have six, and rare stalls take longer.
 
