@@ -233,7 +233,8 @@ public final class StoreReader implements DiskReader {
     /** Null if this node should make the line's next read itself. */
     private @Nullable Helper lessBusyNeighbour(Line line) {
         int beyondOwn = line.itemsInFlight - OWN_ITEMS;
-        Helper helper = beyondOwn >= 0 && line.equals(shortFetches) ? relief.idlest(true) : null;
+        boolean mayShare = beyondOwn >= 0 && line.equals(shortFetches) && line.inFlight.size() < line.maxInFlight;
+        Helper helper = mayShare ? relief.idlest(true) : null;
         return helper != null && helper.itemsInFlight() <= HELPERS_ITEMS_FOR_ONE_OWN * beyondOwn ? helper : null;
     }
 
@@ -287,12 +288,13 @@ public final class StoreReader implements DiskReader {
         while (line.hasNext()) {
             FetchRequest first = line.queue.getFirst().wanted;
             byte[] to = first.to();
+            Helper neighbour = lessBusyNeighbour(line);
             if (!needsMore(line.queue.getFirst().fetch)) {
                 finish(line.queue.removeFirst().fetch, null);
             } else if (!state.isLoaded() || line.inFlight.size() >= line.maxInFlight) {
                 return;
-            } else if (lessBusyNeighbour(line) instanceof Helper helper) {
-                ask(helper);
+            } else if (neighbour != null) {
+                ask(neighbour);
             } else if (to == null) {
                 getRows(line);
             } else if (line.equals(shortFetches)) {
