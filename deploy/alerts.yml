@@ -5,12 +5,14 @@ groups:
       - alert: TwinlogNoLockManager
         # A node that cannot judge the scraper's token says only whether it is ready, which it is not without a lock manager.
         # A site with no metrics counts for an hour, and then for as long as Prometheus tries to scrape it.
+        # A job that has never had the lock manager, such as one of read replicas, needs only a ready node.
         expr: >-
           (
             group by (job) (last_over_time(twinlog_ready[1h]))
             or (group by (job) (up) and group by (job) (last_over_time(twinlog_ready[15d])))
           )
           unless group by (job) (twinlog_lock_manager == 1 or (twinlog_ready == 1 unless twinlog_lock_manager))
+          unless (group by (job) (twinlog_ready == 1) unless group by (job) (max_over_time(twinlog_lock_manager[15d]) == 1))
           or absent(last_over_time(twinlog_ready[1h]))
         for: 30s
         labels: {severity: page}

@@ -201,3 +201,13 @@ tests:
             exp_annotations:
               summary: The primary serves only stale reads until it hears from the other site. `twinlog status` says how to end the wait.
       - {alertname: TwinlogPrimaryWaits, eval_time: 6m, exp_alerts: []}
+  - name: read replicas in a job of their own, beside a cluster that loses its lock manager at the tenth minute
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_ready{job="replicas"}', values: "1x20"}
+      - {series: 'twinlog_lock_manager{job="replicas"}', values: "0x20"}
+      - {series: 'twinlog_ready{job="east"}', values: "1x20"}
+      - {series: 'twinlog_lock_manager{job="east"}', values: "1x9 0x10"}
+    alert_rule_test:
+      - {alertname: TwinlogNoLockManager, eval_time: 9m, exp_alerts: []}
+      - {alertname: TwinlogNoLockManager, eval_time: 12m, exp_alerts: *east}

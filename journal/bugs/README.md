@@ -504,6 +504,7 @@ A bug that touches several parts stands under one of them.
 | [An HTTP watch took other rows after a switch](a-watch-took-other-rows-after-a-switch.md) | Fixed |
 | [An operator's epoch made two primaries](an-operators-epoch-made-two-primaries.md) | Fixed |
 | [Many watches got gaps at a planned switch](many-watches-got-gaps-at-a-switch.md) | Fixed |
+| [Read replicas in a job of their own paged for ever](a-job-of-replicas-pages-for-ever.md) | Fixed |
 | [Rows expired early after a switch](rows-expired-early-after-a-switch.md) | Fixed |
 | [The audit trail was wrong after a switch](the-trail-was-wrong-after-a-switch.md) | Fixed |
 | [The largest commits stopped the standby](the-largest-commits-stopped-the-standby.md) | Fixed |
@@ -537,6 +538,7 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
+| [A keyed answer of over 32 KiB was not repeated](a-long-keyed-answer-is-not-repeated.md) | Fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | A limit |
 | [A note for the trail can end with its node](a-note-ends-with-its-node.md) | Open |
 | [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |
@@ -576,7 +578,9 @@ A bug that touches several parts stands under one of them.
 | [A stopped export left its draft](a-stopped-export-leaves-its-draft.md) | Fixed |
 | [A stream of new credentials kept a node from taking tokens](a-stream-of-credentials-keeps-a-node-barred.md) | Fixed |
 | [A tenant spelled another tenant's user from its own work](a-tenant-reads-names-from-its-own-work.md) | Fixed |
+| [A tenant's early users kept all of its topics for good](a-tenants-early-users-keep-all-its-topics.md) | Fixed |
 | [A token file with a byte order mark passed for a wrong token](a-marked-token-file-passes-for-a-wrong-token.md) | Fixed |
+| [A token from a pipe served only a command's first connection](a-piped-token-serves-one-connection.md) | Fixed |
 | [A whole imported row kept a time to live](t2-imported-row-keeps-a-time-to-live.md) | Fixed |
 | [After a full heap, an embedded node never ended](a-full-heap-keeps-an-embedded-node-from-ending.md) | Fixed |
 | [After a short cut, a replica showed newer rows to a revoked token](a-replica-shows-newer-rows-after-a-short-cut.md) | Fixed |
@@ -606,6 +610,7 @@ A bug that touches several parts stands under one of them.
 | [`locks` showed one waiter where 60 waited](locks-showed-one-waiter.md) | Fixed |
 | [`locks` showed values and a token's hash](locks-show-values-and-hashes.md) | Fixed |
 | [Many credentials stopped every node, at each start too](op7-many-credentials-fill-the-heap.md) | Fixed |
+| [Mistyped passwords kept a token's misuse out of the trail](wrong-passwords-keep-a-misuse-out-of-the-trail.md) | Fixed |
 | [Nodes kept credentials that came from wrong rows](credentials-outlive-their-wrong-rows.md) | Fixed |
 | [One credential took every read of the change log](one-credential-takes-every-read-of-the-change-log.md) | Fixed |
 | [One credential with a time to live locked out all later ones](x4-expiring-credential-locks-out-later-ones.md) | Fixed |
@@ -618,6 +623,7 @@ A bug that touches several parts stands under one of them.
 | [SIGTERM cut a long HTTP answer short](a-stop-cuts-a-long-answer-short.md) | Fixed |
 | [Some changes left no lasting entry in the audit trail](changes-leave-no-lasting-entry.md) | Fixed |
 | [Taking a right away turned committed writes into unknown ones](a-lost-right-hides-a-commit.md) | Fixed |
+| [Ten minutes into an outage, tokens were refused with a wrong reason](a-long-outage-gives-tokens-a-wrong-reason.md) | Fixed |
 | [Text was misread on its way to a route](text-is-misread-on-its-way-to-a-route.md) | Fixed |
 | [The advice to declare seats lost hid what it costs](advice-hid-the-cost-of-an-era.md) | Fixed |
 | [The alert for awaited seats could not fire for a scraper with a token of its own](op3-alert-for-awaited-seats-needs-root.md) | Fixed |

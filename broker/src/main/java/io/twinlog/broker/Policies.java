@@ -219,14 +219,6 @@ public final class Policies {
         return !confineAll(tx) && !read(tx.get(table, key(subject))).confines();
     }
 
-    /** If the subject would have every topic, gives it just these. Nobody else loses any. */
-    public void confineIfOpen(Transaction tx, Subject subject, List<String> topics) {
-        if (isOpenTo(tx, subject)) {
-            String list = String.join(",", topics);
-            tx.upsert(table, key(subject).and(TopicList.PUBLISH.column, list).and(TopicList.SUBSCRIBE.column, list));
-        }
-    }
-
     private static Columns key(Subject subject) {
         return with("subject", subject.key());
     }

@@ -57,11 +57,13 @@ final class ExitCodes {
         return cause instanceof IllegalArgumentException ? BAD_INPUT : FAILED;
     }
 
-    /** To a command without TLS, a node with TLS looks like one that does not answer. */
+    /** To a command without TLS, a node with TLS looks like one that does not answer. One that speaks of itself has answered. */
     private static String tlsHint(Problem problem, CommandLine command) {
         OptionSpec authority = command.getCommandSpec().findOption("--tls-ca");
         boolean plain = authority != null && authority.getValue() == null;
-        return plain && problem.message().contains("no node is answering")
+        return plain
+                        && problem.message().contains("no node is answering")
+                        && !problem.message().contains("this node ")
                 ? ". If the nodes are running and use TLS, give --tls-ca"
                 : "";
     }

@@ -178,11 +178,7 @@ class ManagementTest {
 
     @Test
     void aTenantGivesOnlyWhatItHasBeenAllowed() {
-        acme.send(
-                        "POST",
-                        "/v1/users",
-                        q("{'name': 'acme-own', 'password': 'key', 'roles': ['pumps'], 'clientIds': ['acme-own-*']}"))
-                .ok();
+        addAsTenant(acme, "{'name': 'acme-own', 'password': 'key', 'roles': ['pumps'], 'clientIds': ['acme-own-*']}");
         assertThat(root.get("/v1/users/acme-own").ok().get("tenant").asText()).isEqualTo("acme");
         root.send("PATCH", "/v1/users/acme-own", q("{'roles': ['pumps', 'quarantine']}"))
                 .ok();
@@ -227,11 +223,7 @@ class ManagementTest {
         acme.send("POST", "/v1/permissions", own).ok();
         command(0, "acme", "limits set 2 --user acme-p");
 
-        assertThat(acme.get("/v1/permissions").ok().findValuesAsText("subject"))
-                .contains("user:acme-p")
-                .isSubsetOf(acme.get("/v1/users").ok().findValuesAsText("name").stream()
-                        .map(name -> "user:" + name)
-                        .toList());
+        assertThat(acme.get("/v1/permissions").ok().findValuesAsText("subject")).containsExactly("user:acme-p");
         assertThat(acme.get("/v1/limits").ok().findValuesAsText("subject")).containsExactly("user:acme-p");
         assertThat(acme.get("/v1/tenants").ok().findValuesAsText("tenant")).containsExactly("acme");
         assertThat(command(0, "viewer", "permissions check acme/acme-p/x --user acme-p --json"))
@@ -341,8 +333,7 @@ class ManagementTest {
     void theAuditTrailHasEachActionUnderItsCallerAndNoPassword() {
         addCredential("audited", "manage:mqtt/acme");
         Http audited = as("audited");
-        audited.send("POST", "/v1/users", q("{'name': 'acme-seen', 'password': 'hunter2'}"))
-                .ok();
+        addAsTenant(audited, "{'name': 'acme-seen', 'password': 'hunter2'}");
         audited.send("POST", "/v1/users", q("{'name': 'intruder', 'password': 'hunter2'}"))
                 .refused(403, "forbidden");
         command(0, "audited", "devices ban by-mandate");
@@ -544,6 +535,13 @@ class ManagementTest {
 
     private void addCredential(String name, String rights) {
         command(0, "root", "credentials add " + name + " " + rights + " --to " + folder.resolve(name + ".token"));
+    }
+
+    /** The cluster may have no permission yet. A new user then has every topic, which the tenant must be able to give. */
+    private void addAsTenant(Http tenant, String user) {
+        command(0, "root", "tenants set acme --topics #");
+        tenant.send("POST", "/v1/users", q(user)).ok();
+        command(0, "root", "tenants set acme --topics %t/#");
     }
 
     private void addUser(String name, String tenant) {

@@ -2,18 +2,24 @@ package io.twinlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.cli.operate.Fixtures;
+import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.node.activity.AuditQueue;
+import io.twinlog.protocol.KeyedRequests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -48,39 +54,40 @@ class TenantSafetyTest {
     }
 
     @Test
-    void aTenantsNewUserHasOnlyItsTopicsAndOtherUsersLoseNone() {
-        Http acme = credential("adds", "manage:mqtt/acme");
-        send(root, "POST /v1/users {'name':'free','generate':true}").ok();
-        send(acme, "POST /v1/users {'name':'acme-new','generate':true}").ok();
+    void aTenantAddsNoUserWithEveryTopicUntilTheOperatorSaysSo() {
+        Http open = credential("adds", "manage:mqtt/open");
+        command("tenants set open --names open-* --topics %t/#");
+        String add = "POST /v1/users {'name':'open-new','generate':true}";
 
-        assertThat(maySubscribe("acme-new", "acme/x")).isTrue();
-        assertThat(maySubscribe("acme-new", "beta/x")).isFalse();
-        assertThat(maySubscribe("free", "beta/x")).isTrue();
-        send(acme, "PUT /v1/users/acme-new/password {'generate':true}").ok();
-    }
+        assertThat(send(open, add).refused(403, "forbidden"))
+                .contains("twinlog permissions allow", "twinlog tenants set --topics '#'");
+        root.get("/v1/users/open-new").refused(409, "condition_failed");
 
-    private boolean maySubscribe(String user, String topic) {
-        return root.get("/v1/permissions/check?user=" + user + "&topic=" + topic)
-                .ok()
-                .get("subscribe")
-                .asBoolean();
+        command("tenants set open --topics #");
+        send(open, add).ok();
+        send(open, "PUT /v1/users/open-new/password {'generate':true}").ok();
+        assertThat(root.get("/v1/permissions").ok().findValuesAsText("subject")).isEmpty();
     }
 
     @Test
     void aTenantCannotTakeOverAUserThatHasMoreThanItMayGive() {
         Http acme = credential("takes", "manage:mqtt/acme");
-        send(root, "POST /v1/users {'name':'acme-open','generate':true,'tenant':'acme'}")
-                .ok();
-        send(acme, "POST /v1/users {'name':'acme-boss','generate':true}").ok();
-        send(acme, "POST /v1/users {'name':'acme-wide','generate':true}").ok();
+        for (String user : List.of("acme-open", "acme-boss", "acme-wide")) {
+            command("users add " + user + " --generate --tenant acme");
+        }
         send(root, "PATCH /v1/users/acme-boss {'roles':['administrator']}").ok();
         send(root, "PATCH /v1/users/acme-wide {'clientIds':['*']}").ok();
 
-        for (String user : List.of("acme-open", "acme-boss", "acme-wide")) {
-            send(acme, "PUT /v1/users/" + user + "/password {'generate':true}").refused(403, "forbidden");
-            send(acme, "PATCH /v1/users/" + user + " {'enabled':false}").ok();
-            send(acme, "PATCH /v1/users/" + user + " {'enabled':true}").refused(403, "forbidden");
-        }
+        Map.of("acme-open", "every topic", "acme-boss", "the role", "acme-wide", "the client IDs")
+                .forEach((user, excess) -> {
+                    assertThat(send(acme, "PUT /v1/users/" + user + "/password {'generate':true}")
+                                    .refused(403, "forbidden"))
+                            .contains(excess);
+                    send(acme, "PATCH /v1/users/" + user + " {'enabled':false}").ok();
+                    assertThat(send(acme, "PATCH /v1/users/" + user + " {'enabled':true}")
+                                    .refused(403, "forbidden"))
+                            .contains(excess);
+                });
     }
 
     @Test
@@ -125,6 +132,79 @@ class TenantSafetyTest {
         awaitAudited("refused", "add user", "row_exists");
         awaitAudited("refused", "ban device", "too_large");
         awaitAudited("refused", "kick device", "no such device");
+    }
+
+    @Test
+    void everydayErrorsKeepNoMisuseOutOfTheTrail() {
+        Http acme = credential("portal", "manage:mqtt/acme");
+        command("users add acme-typist --generate --tenant acme");
+
+        for (int i = 0; i < 2 * AuditQueue.RATION_OF_REFUSALS; i++) {
+            send(acme, "POST /v1/users/acme-typist/check {'password':'typo'}").refused(409, "condition_failed");
+        }
+        send(acme, "DELETE /v1/users/somebody-elses ").refused(409, "condition_failed");
+        for (int i = 0; i < 2 * AuditQueue.RATION_OF_REFUSALS; i++) {
+            send(acme, "POST /v1/users {'name':'acme-typist','generate':true}").refused(409, "row_exists");
+        }
+        send(acme, "PATCH /v1/users/acme-typist {'roles':['superuser']}").refused(403, "forbidden");
+
+        awaitAudited("portal", "remove user", "somebody-elses");
+        awaitAudited("portal", "change user", "superuser");
+    }
+
+    @Test
+    void aPasswordOfTheWrongTypeIsNotQuoted() {
+        Http acme = credential("mistypes", "manage:mqtt/acme");
+
+        for (String field : List.of("password", "passwordBase64")) {
+            assertThat(send(acme, "POST /v1/users {'name':'acme-pin','" + field + "':123456789012}")
+                            .refused(400, "bad_request"))
+                    .doesNotContain("123456789012");
+        }
+    }
+
+    @Test
+    void aTokenFromAPipeServesEveryConnectionOfACommand() throws IOException, InterruptedException {
+        credential("piped", "read:x");
+        Path pipe = folder.resolve("pipe.token");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        // As from a shell, a second reading finds the pipe empty.
+        Process writer = new ProcessBuilder("sh", "-c", "cat root.token >pipe.token; while :; do : >pipe.token; done")
+                .directory(folder.toFile())
+                .start();
+        try {
+            run(0, "pipe", "credentials grant piped inspect:mqtt/acme");
+        } finally {
+            writer.destroy();
+        }
+
+        assertThat(command("credentials list").lines()).anyMatch(line -> line.matches(".*piped.*inspect:mqtt/acme.*"));
+    }
+
+    @Test
+    void onlyACredentialThatWritesATableKeepsALongAnswer() {
+        credential("writer", "write:x");
+        credential("hoarder", "manage:mqtt/acme");
+        String answer = "x".repeat(2 * KeyedRequests.ANSWER_BYTES);
+
+        for (String credential : List.of("writer", "hoarder")) {
+            try (Twinlog db = Twinlog.options(List.of(node.seat()))
+                    .tokenFile(folder.resolve(credential + ".token"))
+                    .timeout(Duration.ofSeconds(60))
+                    .connect()) {
+                assertThat(db.keyed("long", new byte[0])
+                                .callAsync(_ -> CompletableFuture.completedFuture(answer))
+                                .join())
+                        .isEqualTo(answer);
+            }
+        }
+
+        assertThat(command("scan " + KeyedRequests.ON_DISK.name() + " --json")
+                        .lines()
+                        .filter(row -> row.contains(answer)))
+                .singleElement(STRING)
+                .contains("writer");
     }
 
     @Test

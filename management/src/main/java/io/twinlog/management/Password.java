@@ -45,19 +45,24 @@ public final class Password {
                         .count()
                 != 1) {
             throw arguments.bad("give one of password and passwordBase64, or for a new password generate");
-        } else if (text != null && !text.node().isTextual()) {
-            // Any other complaint would quote it.
-            throw text.bad("expected a string");
         }
-        bytes = text != null ? text.text().getBytes(UTF_8) : encoded != null ? decode(encoded) : randomKey();
+        bytes = text != null ? secretIn(text).getBytes(UTF_8) : encoded != null ? decode(encoded) : randomKey();
         Failure.checkLimit(bytes.length, MOST_BYTES, "bytes in a password");
         Input given = arguments.optional("rounds");
         rounds = given == null ? null : Integer.valueOf((int) given.integer(0, PasswordHash.MOST_ROUNDS));
     }
 
+    private static String secretIn(Input field) {
+        if (!field.node().isTextual()) {
+            // Any other complaint would quote it.
+            throw field.bad("expected a string");
+        }
+        return field.text();
+    }
+
     private static byte[] decode(Input base64) {
         try {
-            return Base64.getDecoder().decode(base64.text());
+            return Base64.getDecoder().decode(secretIn(base64));
         } catch (IllegalArgumentException malformed) {
             throw base64.bad("expected Base64");
         }

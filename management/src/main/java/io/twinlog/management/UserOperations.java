@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,16 +144,17 @@ public final class UserOperations {
         String table = upToDateTable(scope);
         Version version = scope.db()
                 .transact(tx -> {
-                    Allowance.of(scope, tx).ifPresent(allowance -> {
+                    Optional<Allowance> bounds = Allowance.of(scope, tx);
+                    bounds.ifPresent(allowance -> {
                         allowance.requireName(name);
                         profile.requireWithin(allowance, List.of(), List.of());
                         requireNoInheritance(scope, tx, name, allowance);
-                        scope.policies().confineIfOpen(tx, Subject.user(name), allowance.topics());
                     });
                     if (tx.getForUpdate(table, with("name", name)).isPresent()) {
                         throw ErrorCode.ROW_EXISTS.failure(
                                 "the user " + Failure.quote(name) + " exists; see users change and users password");
                     }
+                    bounds.ifPresent(allowance -> requireNoOpenTopics(scope, tx, name, allowance));
                     return tx.insert(table, row);
                 })
                 .version();
@@ -184,9 +186,14 @@ public final class UserOperations {
         allowance.requireRoles(user.roles);
         allowance.requireClientIds(user.clientIds);
         allowance.requireTopics(topicsOf(scope, tx, user.name));
-        if (!allowance.covers("#") && scope.policies().isOpenTo(tx, Subject.user(user.name))) {
-            throw scope.forbidden(
-                    "a user that has every topic, as all do until an operator gives the first permission");
+        requireNoOpenTopics(scope, tx, user.name, allowance);
+    }
+
+    private static void requireNoOpenTopics(Scope scope, Transaction tx, String name, Allowance allowance) {
+        if (!allowance.covers("#") && scope.policies().isOpenTo(tx, Subject.user(name))) {
+            throw scope.forbidden("a user with every topic, which all have until the cluster's first permission."
+                    + " An operator can give that with: twinlog permissions allow TOPIC --all."
+                    + " Or let the tenant give every topic, with: twinlog tenants set --topics '#' TENANT");
         }
     }
 

@@ -51,6 +51,10 @@ public interface Access {
         return false;
     }
 
+    default boolean writesAnyTable() {
+        return true;
+    }
+
     default Caps caps() {
         return Caps.NONE;
     }

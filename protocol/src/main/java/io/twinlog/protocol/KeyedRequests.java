@@ -21,7 +21,7 @@ public final class KeyedRequests {
     public static final int SPARE_BYTES = 2 * Limits.ROW_BYTES;
     public static final int SPARE_REQUEST_BYTES = 16 << 10;
 
-    /** The most that a record takes for the answer of work that is no program, or for an error. */
+    /** The most that a record takes for the tables that an error quotes, or for the answer to a credential that writes no table. */
     public static final int ANSWER_BYTES = 32 << 10;
 
     public static final TableDefinition IN_MEMORY = table("_requests_in_memory", Storage.MEMORY);

@@ -6,7 +6,9 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.socket.TokenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ public final class ClientOptions {
             paramLabel = "FILE",
             description = "A file that holds the credential. Default: the text of $$TWINLOG_TOKEN.")
     private @Nullable Path tokenFile;
+
+    /** A pipe gives its text once, and a command may connect many times. */
+    private @Nullable String pipedToken;
 
     @Option(
             names = "--tls-ca",
@@ -92,8 +97,21 @@ public final class ClientOptions {
         }
     }
 
-    /** Empty if none was given. */
-    public String token() {
-        return tokenFile == null ? System.getenv().getOrDefault("TWINLOG_TOKEN", "") : TokenFile.read(tokenFile);
+    /** Empty if none was given. A file is read each time, since its token may have been rotated. */
+    public synchronized String token() {
+        if (tokenFile == null) {
+            return System.getenv().getOrDefault("TWINLOG_TOKEN", "");
+        } else if (pipedToken == null && isPipe(tokenFile)) {
+            pipedToken = TokenFile.read(tokenFile);
+        }
+        return pipedToken != null ? pipedToken : TokenFile.read(tokenFile);
+    }
+
+    private static boolean isPipe(Path file) {
+        try {
+            return Files.readAttributes(file, BasicFileAttributes.class).isOther();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

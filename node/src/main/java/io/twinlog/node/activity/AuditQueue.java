@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The notes that a node has yet to get into the audit trail. Administrators' actions, the changes that it has made for others, what those
- * say that they have done, and refusals each have their own room. Of the last two, each credential has a ration. What is past that is only
+ * say that they have done, and each kind of refusal have their own room. Of all but the first two, each credential has a ration. What is past that is only
  * counted. Any thread may use it.
  */
 public final class AuditQueue {
@@ -38,6 +38,13 @@ public final class AuditQueue {
 
     /** No credential can have this name. */
     private static final String OTHERS = "(others)";
+
+    /** Each has a ration of its own, so that everyday errors keep no misuse out of the trail. */
+    public enum Refusal {
+        DENIED,
+        FAILED_CHANGE,
+        FAILED_READ
+    }
 
     /** The notes for one commit. */
     static final class Batch {
@@ -164,11 +171,17 @@ public final class AuditQueue {
     private final Line orders = new Line(1, Duration.ZERO, "more actions");
     private final Line changes = new Line(1, Duration.ZERO, "more actions");
     private final Line statements = new Line(10_000, Duration.ofSeconds(1), "more actions");
-    private final Line refusals = new Line(RATION_OF_REFUSALS, Duration.ofMinutes(1), "more refusals");
+    private final Line refusals = lineOfRefusals();
+    private final Line failedChanges = lineOfRefusals();
+    private final Line failedReads = lineOfRefusals();
     private volatile long dueAtNanos = Long.MAX_VALUE;
 
     AuditQueue(Clock clock) {
         this.clock = clock;
+    }
+
+    private Line lineOfRefusals() {
+        return new Line(RATION_OF_REFUSALS, Duration.ofMinutes(1), "more refusals");
     }
 
     /** For an administrator's order. It has no ration, even if it fails. Returns its note. */
@@ -185,7 +198,16 @@ public final class AuditQueue {
 
     /** @param credential empty if the caller has shown none that is good */
     public synchronized void addRefusal(String credential, String address, AuditWords words, String why) {
-        refusals.add(credential, address, words, why);
+        addRefusal(Refusal.DENIED, credential, address, words, why);
+    }
+
+    public synchronized void addRefusal(Refusal kind, String credential, String address, AuditWords words, String why) {
+        Line line = switch (kind) {
+            case DENIED -> refusals;
+            case FAILED_CHANGE -> failedChanges;
+            case FAILED_READ -> failedReads;
+        };
+        line.add(credential, address, words, why);
     }
 
     /** Whoever can refuse a change asks this first. */
@@ -227,7 +249,7 @@ public final class AuditQueue {
     synchronized Batch take() {
         Batch taken = new Batch();
         long due = Long.MAX_VALUE;
-        for (Line line : List.of(orders, changes, statements, refusals)) {
+        for (Line line : List.of(orders, changes, statements, refusals, failedChanges, failedReads)) {
             due = Math.min(due, line.moveTo(taken, clock.nowNanos()));
         }
         dueAtNanos = due;

@@ -55,6 +55,8 @@ public final class CredentialReader {
     private static final int MOST_WITHHELD = 256;
     private static final int MOST_TRACKED = 32_768;
     private static final String NO_SEAT = "this node has no seat in the cluster";
+    private static final String OUT_OF_TOUCH = "this node has been out of touch for " + LONGEST_OUT_OF_TOUCH.toMinutes()
+            + " minutes, so it takes only the root token until it is back";
     private static final String UNRECORDED =
             "the lock manager has yet to record on disk that this node holds the credentials";
 
@@ -197,7 +199,7 @@ public final class CredentialReader {
     }
 
     private void noteWhetherJoining() {
-        joining = !running.ready() || (joining && credentials.areBarredFor(Credentials.UNREAD, NO_SEAT));
+        joining = !running.ready() || (joining && credentials.areBarredFor(Credentials.UNREAD, NO_SEAT, OUT_OF_TOUCH));
     }
 
     /** Runs on the loop. */
@@ -271,7 +273,7 @@ public final class CredentialReader {
             unreadMillis = Math.min(unreadMillis, GRACE_MILLIS) + REFRESH_MILLIS;
         }
         if (isBarred()) {
-            credentials.bar(now.removed ? NO_SEAT : Credentials.UNREAD);
+            credentials.bar(now.removed ? NO_SEAT : isOutOfTouch() ? OUT_OF_TOUCH : Credentials.UNREAD);
             // A read that is in time ends the bar, and may lack a change that came after it began.
             if (!reading || isReadLate()) {
                 safeThrough = now.applied;
@@ -288,9 +290,11 @@ public final class CredentialReader {
     }
 
     private boolean isBarred() {
-        return !standing.mayHold
-                || unreadMillis > GRACE_MILLIS
-                || clock.nowNanos() - Math.max(startedAt, standing.provedAt) > LONGEST_OUT_OF_TOUCH.toNanos();
+        return !standing.mayHold || unreadMillis > GRACE_MILLIS || isOutOfTouch();
+    }
+
+    private boolean isOutOfTouch() {
+        return clock.nowNanos() - Math.max(startedAt, standing.provedAt) > LONGEST_OUT_OF_TOUCH.toNanos();
     }
 
     private boolean isReadLate() {

@@ -68,6 +68,11 @@ final class GrantedAccess implements Access {
         return rights.allows(Level.READ, table);
     }
 
+    @Override
+    public boolean writesAnyTable() {
+        return rights.writesAnyTable();
+    }
+
     /** The node itself sees to it that a lease is used only by the name that it was granted to. */
     @Override
     public void check(Command command) {

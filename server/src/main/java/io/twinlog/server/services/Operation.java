@@ -1,5 +1,6 @@
 package io.twinlog.server.services;
 
+import io.twinlog.node.activity.AuditQueue.Refusal;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
 import io.twinlog.server.json.Input;
@@ -47,7 +48,7 @@ public record Operation<T>(
         void noteChange(AuditWords words, String doubt);
 
         /** For what cost no commit, and so must be rationed. */
-        void noteRefusal(AuditWords words, String why);
+        void noteRefusal(Refusal kind, AuditWords words, String why);
     }
 
     T run(Invocation call, Trail trail) {
@@ -60,7 +61,7 @@ public record Operation<T>(
             throw failure;
         }
         if (result instanceof MayMiss answer && !answer.whyMissed().isEmpty()) {
-            trail.noteRefusal(words, answer.whyMissed());
+            trail.noteRefusal(kindOfFailure(), words, answer.whyMissed());
         } else if (effect != Effect.READS) {
             trail.noteChange(words, "");
         }
@@ -75,8 +76,12 @@ public record Operation<T>(
                 trail.noteChange(words, why);
             }
         } else if (hasMandate && !problem.code().retryable()) {
-            trail.noteRefusal(words, why);
+            trail.noteRefusal(problem.code() == ErrorCode.FORBIDDEN ? Refusal.DENIED : kindOfFailure(), words, why);
         }
+    }
+
+    Refusal kindOfFailure() {
+        return effect == Effect.READS ? Refusal.FAILED_READ : Refusal.FAILED_CHANGE;
     }
 
     private T run(Invocation call) {

@@ -1,6 +1,7 @@
 package io.twinlog.server.services;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.node.activity.AuditQueue.Refusal;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.activity.Audit;
 import io.twinlog.server.json.Json;
@@ -41,7 +42,7 @@ public final class ServiceClient {
         }
 
         @Override
-        public void noteRefusal(AuditWords words, String why) {
+        public void noteRefusal(Refusal kind, AuditWords words, String why) {
             note(words, why);
         }
     }

@@ -2,6 +2,7 @@ package io.twinlog.server.services;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.activity.AuditQueue;
+import io.twinlog.node.activity.AuditQueue.Refusal;
 import io.twinlog.ports.Access;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
@@ -77,7 +78,10 @@ public final class Services implements AutoCloseable {
         try {
             Failure.checkLimit(arguments.length(), ARGUMENT_CHARS, "characters in a request under a mandate");
         } catch (Failure tooLarge) {
-            trail.noteRefusal(new AuditWords(operation.name(), ""), String.valueOf(tooLarge.getMessage()));
+            trail.noteRefusal(
+                    operation.kindOfFailure(),
+                    new AuditWords(operation.name(), ""),
+                    String.valueOf(tooLarge.getMessage()));
             throw tooLarge;
         }
         return turns.run(caller.principal(), () -> {
@@ -104,8 +108,8 @@ public final class Services implements AutoCloseable {
             }
 
             @Override
-            public void noteRefusal(AuditWords words, String why) {
-                audit.addRefusal(caller.credential(), caller.address(), words, why);
+            public void noteRefusal(Refusal kind, AuditWords words, String why) {
+                audit.addRefusal(kind, caller.credential(), caller.address(), words, why);
             }
         };
     }

@@ -311,6 +311,9 @@ class RevokedTokensTest {
         cluster.runFor(60 * SECOND);
         assertThat(away).noneMatch(node -> takes(node, "leaked") || held(node).refusesForGood("good"));
         assertThat(seats).filteredOn(seat -> !away.contains(seat)).allMatch(seat -> takes(seat, "good"));
+        assertThat(away)
+                .allSatisfy(node -> assertThatThrownBy(() -> held(node).known.admit("good", () -> {}))
+                        .hasMessageContainingAll("out of touch for 10 minutes", "root token"));
 
         cluster.heal();
         cluster.await("they take other tokens again", () -> away.stream().allMatch(node -> takes(node, "good")));

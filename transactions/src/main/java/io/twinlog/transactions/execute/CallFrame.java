@@ -185,6 +185,10 @@ public final class CallFrame implements Operation {
         return caller.principal();
     }
 
+    boolean callerWritesAnyTable() {
+        return caller.writesAnyTable();
+    }
+
     /** A stored row's value as this caller may see it. */
     byte[] redact(Table table, byte[] value, Workspace workspace) {
         workspace.spendBytes(value.length);

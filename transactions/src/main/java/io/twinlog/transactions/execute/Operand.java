@@ -151,13 +151,22 @@ sealed interface Operand {
             if (!name.equals(Table.TTL)) {
                 Failure.checkLimit(
                         Values.end(memory, offset) - offset,
-                        name.equals("answer") || name.equals("results") ? KeyedRequests.ANSWER_BYTES : 256,
+                        mostBytes(frame),
                         "bytes in a column of a keyed request's record");
             } else if (frame.tag(offset) != Values.INT64 || Values.bits(memory, offset) > Limits.REQUEST_KEY_TTL_MS) {
                 throw ErrorCode.BAD_REQUEST.failure(
                         "the record of a keyed request lasts at most " + Limits.REQUEST_KEY_TTL_MS + " ms");
             }
             return offset;
+        }
+
+        /** Whoever can write a table may keep as long an answer as a transaction's results. */
+        private int mostBytes(CallFrame frame) {
+            return switch (name) {
+                case "answer" -> frame.callerWritesAnyTable() ? Limits.ROW_BYTES : KeyedRequests.ANSWER_BYTES;
+                case "results" -> KeyedRequests.ANSWER_BYTES;
+                default -> 256;
+            };
         }
     }
 

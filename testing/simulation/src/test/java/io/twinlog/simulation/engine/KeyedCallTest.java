@@ -455,6 +455,16 @@ class KeyedCallTest extends EngineScenario {
         assertThat(await(ask.get())).isEqualTo("done");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40_000, 1 << 20})
+    void aLongAnswerOfOtherWorkIsRepeated(int length) {
+        String answer = "x".repeat(length);
+        await(db.keyed("work", REQUEST).callAsync(_ -> CompletableFuture.completedFuture(answer)));
+
+        assertThat(await(db.keyed("work", REQUEST).callAsync(_ -> CompletableFuture.completedFuture("again"))))
+                .isEqualTo(answer);
+    }
+
     @Test
     void otherWorkRunsOnceAndACopyThatComesMeanwhileWaitsForItsAnswer() {
         AtomicInteger runs = new AtomicInteger();
