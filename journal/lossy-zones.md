@@ -46,6 +46,10 @@ In the simulator twelve clients in the two sound zones wrote and read. The figur
 | 400 / 800, outward only | 6.6 to 7.2 | 1.3 to 1.7 | 0.8 to 4.9 | 0.8 to 4.9 |
 
 With the same stalls in all three zones, nine nodes kept their lead in 25 runs of 25. Three nodes moved it once in four runs of 25, and in two of 20 before.
+
+Five new seeds on the final code were worse. Nine nodes took 1.0 to 1.7, 0.8 to 1.3, 1.1 to 3.2, 2.2 to 3.0 and 1.3 to 3.9 s, in the order of the table, so **2 s held in 16 runs of 25**. Five nodes took 0.9 to 5.7 s.
+With stalls everywhere, nine nodes moved the lead once in two runs of 25, and five in none. Beginning the examination sooner showed no gain.
+
 With the stalls in a zone of followers, reads were late for up to three seconds before, and two after. Clients had mostly found their own way out.
 
 On nine real nodes with TLS and 3.4 ms between zones, on a quiet host, `bench measure faltering-leader` gave these. Each is one run.

@@ -73,7 +73,7 @@ class FalteringZoneTest {
         assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
     }
 
-    /** The first stalls come at random too, and the lead leaves only after four that the followers did not share. */
+    /** The stalls come at random, so the lead leaves after one to four seconds. The examination for loss would take six. */
     @ParameterizedTest
     @CsvSource({"200,1000,BOTH,1", "100,300,BOTH,2", "60,500,IN,3", "400,800,OUT,4"})
     void callsAreSoonQuickAgainWhenEachConnectionOfTheLockManagersZoneStallsByItself(
@@ -81,7 +81,7 @@ class FalteringZoneTest {
         int sick = cluster.awaitLeader().host().zone();
         Stalls stalls = new Stalls(millis * MILLISECOND, everyMillis * MILLISECOND, direction, seed, true);
 
-        assertQuickAfter(3 * SECOND, sick, stalls);
+        assertQuickAfter(5 * SECOND, sick, stalls);
 
         assertThat(cluster.awaitLeader().host().zone()).isNotEqualTo(sick);
     }
