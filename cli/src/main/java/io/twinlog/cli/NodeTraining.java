@@ -2,16 +2,19 @@ package io.twinlog.cli;
 
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
+import io.twinlog.launcher.command.ClientOptions;
 import io.twinlog.server.transport.BackgroundShare;
+import io.twinlog.server.warmup.ProfileTraining;
 import io.twinlog.server.warmup.StartupWarmup;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /**
  * The run from which {@code scripts/make-start-cache} makes a node's cache. It starts three nodes with TLS in this process and
- * the current folder, and uses them, so that the classes which a node needs are loaded.
+ * the current folder, and uses them, so that the classes which a node needs are loaded, and its busy methods profiled.
  */
 public final class NodeTraining {
     private static final List<String> COMMANDS = List.of(
@@ -37,7 +40,8 @@ public final class NodeTraining {
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         for (NodeSpec node : nodes) {
-            String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s"
+            // A heavy load uses relays, and code that is thrown away costs most then.
+            String server = "server --name %1$s --data %1$s --http %2$s --seats %3$s --delivery rotating"
                     .formatted(node.name(), node.http(), seats);
             Thread.ofPlatform().start(() -> System.exit(run(server, SECURITY)));
         }
@@ -48,6 +52,10 @@ public final class NodeTraining {
                 "--timeout-ms=120000");
         boolean done = COMMANDS.stream().allMatch(command -> run(command, access) == 0)
                 && Waiting.until(() -> run("status --json", access) == 0, Duration.ofMinutes(1));
+        if (done) {
+            var _ = ProfileTraining.run(CommandLine.populateCommand(new ClientOptions(), access.toArray(String[]::new))
+                    .options());
+        }
         System.exit(done ? 0 : 1);
     }
 

@@ -28,7 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node of the {@link WarmupLoad}, with real threads and sockets and no disk. Only those who know its token get in. */
+/** A node of a {@link DrillCluster}, with real threads and sockets and no disk. Only those who know its token get in. */
 final class ToyServer implements AutoCloseable {
     private static final int MOST_WORKERS = 3;
     private static final int MOST_CLIENTS = 64;

@@ -4,11 +4,7 @@ import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
-import io.twinlog.cluster.Seat;
-import io.twinlog.ports.Clock;
-import io.twinlog.ports.HeapGauge;
 import io.twinlog.protocol.LeaseId;
-import io.twinlog.server.security.Tokens;
 import io.twinlog.server.transport.BackgroundShare;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,19 +14,13 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a toy cluster of three nodes until the JVM has compiled a lock manager's code. The nodes have real threads, sockets,
- * clients and clocks, because code that was compiled without them is thrown away when it first meets a race or another class. For
- * the same reason the lead moves, and calls sometimes pile up, as they do after a real failover.
+ * Loads a cluster in this process until the JVM has compiled a lock manager's code. The compiler leaves out whatever it has not
+ * seen, so the lead moves, and calls sometimes pile up, as they do after a real failover.
  */
 final class WarmupLoad implements AutoCloseable {
-    /** Each leads for a while, and sends its entries in the way that it is named after. */
-    private static final List<String> DELIVERIES = List.of("auto", "direct", "rotating");
-
     /** More than a toy node has workers, so that some batches hold the calls of several. */
     private static final int CALLERS = 16;
 
@@ -41,37 +31,27 @@ final class WarmupLoad implements AutoCloseable {
     private static final int ACTS = 16;
     private static final List<Integer> HAND_OVERS_AFTER_ACTS = List.of(4, 10);
     private static final int INTERACTIVE_ONE_IN = 16;
-    private static final Duration PAUSE = Duration.ofMillis(60);
     private static final Duration RENEWED_LEASE_TTL = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-    private final String token = Tokens.generate();
-    private final List<ToyServer> servers = new ArrayList<>();
-    private final List<Seat> seats = new ArrayList<>();
+    private final WarmupStage stage;
     private final List<Twinlog> clients = new ArrayList<>();
     private final List<Prepared> programs =
             WarmupTraffic.programs().stream().map(Steps::prepare).toList();
     private final SplittableRandom random = new SplittableRandom(1);
     private final Queue<CompletableFuture<Void>> bursts = new ArrayDeque<>();
-    private final Supplier<Clock> clocks;
-    private final HeapGauge heap;
     private final BooleanSupplier isWanted;
     private final BackgroundShare.Job job;
-    private volatile @Nullable Throwable bug;
 
     /** @param isWanted the warm-up is broken off as soon as this is false */
-    WarmupLoad(Supplier<Clock> clocks, HeapGauge heap, BackgroundShare.Job job, BooleanSupplier isWanted) {
+    WarmupLoad(WarmupStage stage, BackgroundShare.Job job, BooleanSupplier isWanted) {
         this.job = job;
         this.isWanted = isWanted;
-        this.clocks = clocks;
-        this.heap = heap;
-        DELIVERIES.forEach(name -> servers.add(new ToyServer(name, token, thrown -> bug = thrown)));
+        this.stage = stage;
     }
 
     /** Returns how many calls it made, which is fewer if it was broken off. */
     int run(int calls) {
-        servers.forEach(server -> seats.add(server.listen()));
-        servers.forEach(server -> server.start(seats, clocks.get(), heap));
         Twinlog first = connect();
         WarmupTraffic.tables().forEach(first.tables()::create);
         var _ = first.leases().hold(RENEWED_LEASE_TTL, _ -> {});
@@ -88,17 +68,14 @@ final class WarmupLoad implements AutoCloseable {
             traffic.use(holdLease(first));
             boolean piles = act % 2 == 0;
             if (piles) {
-                servers.forEach(server -> server.pauseIfFollowing(PAUSE));
+                stage.pause();
             }
             made += load(callers, traffic, Math.ceilDiv(calls, ACTS), piles ? PILED_BURSTS : OPEN_BURSTS);
             if (HAND_OVERS_AFTER_ACTS.contains(act) && isWanted.getAsBoolean()) {
-                servers.forEach(ToyServer::handOverIfLeading);
+                stage.handOver();
             }
         }
         bursts.forEach(this::awaitIfWanted);
-        if (bug != null) {
-            throw new IllegalStateException("a toy node has stopped", bug);
-        }
         return made;
     }
 
@@ -140,10 +117,7 @@ final class WarmupLoad implements AutoCloseable {
     }
 
     private Twinlog connect() {
-        clients.add(Twinlog.options(seats.stream().map(Seat::address).toList())
-                .token(token)
-                .timeout(PATIENCE)
-                .connect());
+        clients.add(stage.options().timeout(PATIENCE).connect());
         return clients.getLast();
     }
 
@@ -166,8 +140,5 @@ final class WarmupLoad implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(Twinlog::close);
-        // Or the others would dial a server again while its loop ends.
-        servers.forEach(ToyServer::stopListening);
-        servers.forEach(ToyServer::close);
     }
 }

@@ -14,22 +14,18 @@ class StartupWarmupTest {
 
     @Test
     void everyCallOfTheDrillCommits() {
-        try (WarmupLoad drill = new WarmupLoad(
-                SystemClock::new, HeapGauge.NONE, all.newJob(BackgroundShare.Work.WARM_UP), () -> true)) {
-            assertThat(drill.run(5_000)).isGreaterThanOrEqualTo(5_000);
-        }
+        assertThat(DrillCluster.drill(
+                        5_000, SystemClock::new, HeapGauge.NONE, all.newJob(BackgroundShare.Work.WARM_UP), () -> true))
+                .isGreaterThanOrEqualTo(5_000);
     }
 
     @Test
     void aDrillEndsOnceItIsNotWanted() {
         AtomicInteger asked = new AtomicInteger();
-        try (WarmupLoad drill = new WarmupLoad(
-                SystemClock::new,
-                HeapGauge.NONE,
-                all.newJob(BackgroundShare.Work.WARM_UP),
-                () -> asked.incrementAndGet() < 3)) {
-            assertThat(drill.run(Integer.MAX_VALUE)).isBetween(1, 5_000);
-        }
+        BackgroundShare.Job job = all.newJob(BackgroundShare.Work.WARM_UP);
+        assertThat(DrillCluster.drill(
+                        Integer.MAX_VALUE, SystemClock::new, HeapGauge.NONE, job, () -> asked.incrementAndGet() < 3))
+                .isBetween(1, 5_000);
     }
 
     @Test
@@ -38,15 +34,15 @@ class StartupWarmupTest {
         BackgroundShare.Job job = new BackgroundShare(() -> 0).newJob(BackgroundShare.Work.WARM_UP);
         job.charge(TimeUnit.SECONDS.toNanos(1));
         AtomicInteger asked = new AtomicInteger();
-        try (WarmupLoad drill =
-                new WarmupLoad(SystemClock::new, HeapGauge.NONE, job, () -> asked.incrementAndGet() < 100)) {
-            assertThat(drill.run(Integer.MAX_VALUE)).as("one burst").isBetween(1, 256);
-        }
+        assertThat(DrillCluster.drill(
+                        Integer.MAX_VALUE, SystemClock::new, HeapGauge.NONE, job, () -> asked.incrementAndGet() < 100))
+                .as("one burst")
+                .isBetween(1, 256);
     }
 
     /** A drill on a busy machine lasts for minutes, and so meets all that a cluster does by the clock. */
     @Test
-    void aToyClusterOutlastsItsRoutineWork() {
+    void aDrillClusterOutlastsItsRoutineWork() {
         try (WarmupCluster stage = new WarmupCluster(all, () -> true)) {
             stage.actors().forEach(WarmupCluster.Actor::start);
             WarmupCluster.Actor first = stage.awaitLockManager();
