@@ -46,10 +46,6 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
         tuner.review(now);
     }
 
-    private void compile(int running, int waiting) {
-        add(COMPILER, running, waiting);
-    }
-
     private void add(int thread, int running, int waiting) {
         ThreadTimes before = times(thread);
         times.put(thread, new ThreadTimes(before.runningNanos() + running, before.waitingNanos() + waiting));
@@ -78,33 +74,20 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Test
-    void aCompilerThatTheCallsStarveHasItsPriorityUntilItHasCaughtUp() {
+    void theCompilerHasItsPriorityWhileTheCoresAreFull() {
         run(5, 70, 70, 70);
-        compile(2, 98);
-        run(1, 98, 98, 98);
         assertThat(lowered).containsExactly(COMPILER);
 
-        compile(2, 98);
         run(1, 98, 98, 98);
         assertThat(lowered).isEmpty();
         assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{5}", COMPILER, ALL, 5, ALL));
 
-        compile(50, 50);
+        // The time that it takes from the threads is no spare time of theirs.
         run(17, 83, 83, 83);
         assertThat(lowered).isEmpty();
 
-        compile(5, 5);
-        run(2, 97, 97, 97);
+        run(5, 83, 83, 83);
         assertThat(lowered).containsExactly(COMPILER);
-    }
-
-    @Test
-    void aCompilerMayWaitWhileTheThreadsKeepUp() {
-        for (int period = 0; period < 5; period++) {
-            compile(10, 90);
-            run(5, 83, 83, 83);
-            assertThat(lowered).containsExactly(COMPILER);
-        }
     }
 
     @Test
