@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a heavily loaded node's calls from waiting for a core, on a machine so small that each core has a thread that runs calls.
  * While all of those are busy, each is pinned to a core, since the kernel often wakes two on the same one. The optimising
- * compilers then give way to them, unless the cores are full: calls are late then anyway, and only compiled code can cure that.
- * The quick compiler never does, since it ends the interpreting. See journal/tail-latency.md and journal/tail-at-peak.md.
+ * compilers then give way to them, unless they starve: code that has been thrown away is slow, and so keeps the cores full.
+ * The quick compiler never does, since it ends the interpreting. See journal/tail-latency.md and journal/spikes.md.
  */
 final class ThreadTuner {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadTuner.class);
@@ -26,8 +26,20 @@ final class ThreadTuner {
     /** A thread is busy if it runs for this share of the time. */
     private static final double BUSY = 0.3;
 
-    /** The cores are full if the threads run, or wait to, for this share of the time. */
-    private static final double FULL = 0.9;
+    // The share of the time in which the threads run, or wait to. Above the first, they leave little; above the second,
+    // nothing.
+    private static final double FULL = 0.85;
+    private static final double SATURATED = 0.93;
+
+    // How many compilers wait for a core, on average.
+    private static final double ONE_STARVES = 0.8;
+    private static final double SEVERAL_STARVE = 2.5;
+
+    /** One period may be a stall and its backlog, which a compiler's turns would only lengthen. */
+    private static final int STARVED_PERIODS = 2;
+
+    /** Compilers that take less than this share of a core have no backlog. */
+    private static final double CAUGHT_UP = 0.25;
 
     /** Threads go by the kernel's numbers. */
     interface Scheduler {
@@ -51,6 +63,8 @@ final class ThreadTuner {
     private final Map<Integer, BitSet> confinements = new HashMap<>();
     private long lastNanos;
     private boolean pinned;
+    private boolean compilersGiveWay;
+    private int starvedPeriods;
 
     ThreadTuner(Scheduler scheduler, int threads) {
         this.scheduler = scheduler;
@@ -113,14 +127,29 @@ final class ThreadTuner {
         if (pins || pinned) {
             Map<Integer, String> names = scheduler.names();
             place(names.keySet(), pins);
+            lastTimes.keySet().retainAll(names.keySet());
+            List<Integer> compilers = names.keySet().stream()
+                    .filter(thread -> names.getOrDefault(thread, "").startsWith("C2 Compiler"))
+                    .toList();
             double load = (double) (runningNanos + waitingNanos) / elapsedNanos / carriers.size();
-            names.forEach((thread, name) -> {
-                if (name.startsWith("C2 Compiler")) {
-                    scheduler.giveWay(thread, pins && load < FULL);
-                }
-            });
+            compilersGiveWay = shouldGiveWay(compilers, load, elapsedNanos) && pins;
+            compilers.forEach(thread -> scheduler.giveWay(thread, compilersGiveWay));
             pinned = pins;
         }
+    }
+
+    /** @param load the share of the time in which the carriers have run, or waited to */
+    private boolean shouldGiveWay(List<Integer> compilers, double load, long elapsedNanos) throws IOException {
+        double running = 0;
+        double waiting = 0;
+        for (int thread : compilers) {
+            ThreadTimes times = sinceLastReview(thread);
+            running += (double) times.runningNanos() / elapsedNanos;
+            waiting += (double) times.waitingNanos() / elapsedNanos;
+        }
+        boolean starves = (load > SATURATED && waiting > ONE_STARVES) || (load > FULL && waiting > SEVERAL_STARVE);
+        starvedPeriods = starves ? starvedPeriods + 1 : 0;
+        return compilersGiveWay ? starvedPeriods < STARVED_PERIODS : running < CAUGHT_UP || load < FULL;
     }
 
     private void place(Set<Integer> live, boolean pins) {

@@ -46,6 +46,10 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
         tuner.review(now);
     }
 
+    private void compile(int running, int waiting) {
+        add(COMPILER, running, waiting);
+    }
+
     private void add(int thread, int running, int waiting) {
         ThreadTimes before = times(thread);
         times.put(thread, new ThreadTimes(before.runningNanos() + running, before.waitingNanos() + waiting));
@@ -74,20 +78,33 @@ class ThreadTunerTest implements ThreadTuner.Scheduler {
     }
 
     @Test
-    void theCompilerHasItsPriorityWhileTheCoresAreFull() {
+    void aCompilerThatTheCallsStarveHasItsPriorityUntilItHasCaughtUp() {
         run(5, 70, 70, 70);
+        compile(2, 98);
+        run(1, 98, 98, 98);
         assertThat(lowered).containsExactly(COMPILER);
 
+        compile(2, 98);
         run(1, 98, 98, 98);
         assertThat(lowered).isEmpty();
         assertThat(confined).isEqualTo(Map.of(1, "{3}", 2, "{4}", 3, "{5}", COMPILER, ALL, 5, ALL));
 
-        // The time that it takes from the threads is no spare time of theirs.
+        compile(50, 50);
         run(17, 83, 83, 83);
         assertThat(lowered).isEmpty();
 
-        run(5, 83, 83, 83);
+        compile(5, 5);
+        run(2, 97, 97, 97);
         assertThat(lowered).containsExactly(COMPILER);
+    }
+
+    @Test
+    void aCompilerMayWaitWhileTheThreadsKeepUp() {
+        for (int period = 0; period < 5; period++) {
+            compile(10, 90);
+            run(5, 83, 83, 83);
+            assertThat(lowered).containsExactly(COMPILER);
+        }
     }
 
     @Test
