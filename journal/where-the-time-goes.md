@@ -187,3 +187,35 @@ At this size `verify` took 105 to 144 s, and the check of every row 336 to 556 s
 | A copy goes at its slowest source's pace | Four sources sent at one rate, and three joiners ended together | Moving a stripe from a source that holds up the others |
 | Every returning device is a call or two | 41 million calls need 65 s even at the limit | Handing a dead broker's rows over in bulk |
 | Each host's stalls pass for a sick lock manager | The lead moved 16 times in three runs for that reason | Judging the successor under the same load |
+
+## The wave at its peak on one machine
+
+Nine nodes of three cores, with TLS and two million devices, shared 32 AMD EPYC cores with the driver. `scripts/Stages.java` ran the phases, and the kernel timed each thread.
+Each cell is one run, just before and just after [the start cache got its profiles](tail-at-peak.md), in turn on one host that withheld at most 0.1%. The least is 1.15 µs a call by a model of the lock manager's work, or 2.6 million a second.
+
+| | flat out for 18 s from loading: before | after | then 400,000 a second: before | after |
+| --- | --- | --- | --- | --- |
+| Thousands a second | 509 | 542 | 399 | 399 |
+| p50 / p99, ms | 6.6 / 24 | 5.9 / 25 | 3.5 / 39 | 3.1 / 7.6 |
+| The same for disk commits | 22 / 61 | 21 / 43 | 16 / 52 | 15 / 27 |
+| µs a call: the lock manager, a usual follower, the driver | 5.5, 2.3, 4.3 | 5.2, 2.0, 4.2 | 6.5, 2.3, 4.5 | 6.2, 2.0, 4.3 |
+| Percent of the lock manager's cores: calls and the loop, computing | 76 | 77 | 67 | 64 |
+| The same in the kernel, which is nearly all sending | 11 | 11 | 14 | 13 |
+| The disk's threads; the compilers | 3; 3 | 3; 2 | 2; 3 | 2; 2 |
+| Idle | 7 | 6 | 13 | 18 |
+| Its compilers wait for a core, percent of one | 60 | 37 | 30 | 18 |
+
+**The lock manager is busy, and the others wait for it.** A follower uses a third of its cores, and cores idled on a disk for 0.2%. All apply one log, so there is no tail of machines.
+
+On eb7f3f58, on a host that withheld 2 to 3%, the wave made 472,000 a second flat out, and 490,000 without its disk commits. At 450,000 the median second's p99 was 70 ms with them and 16 without, since they take a few percent of a node that is nearly full.
+
+**Why the slowest were slow.** A trial build timed the batches of a warm cluster. These are means in ms.
+
+| | in the queue | running, and in the open entry | until the commit | until the answer |
+| --- | --- | --- | --- | --- |
+| At 400,000: all calls | 0.2 | 0.8 | 1.1 | 0.2 |
+| The 0.7% that took the node over 7 ms | 5.5 | 1.8 | 2.8 | 1.4 |
+| Flat out from loading: all calls | 3.3 | 1.1 | 2.0 | 0.6 |
+| The 33% that took it over 7 ms | 7.9 | 1.5 | 2.4 | 0.9 |
+
+So they waited for the lock manager's threads. A disk commit at 400,000 waited 0.8 ms for its reads to commit, 7.9 for the disk's beat, 2.6 for the disk log and 1.7 for its publish.
