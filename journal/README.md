@@ -36,7 +36,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [How the memory log reaches eight followers](fan-out.md) (overturned)
 - [Direct delivery across zones](direct-delivery.md)
 - [A zone that loses packets](lossy-zones.md)
-- [One measure of a link's health](link-health.md)
+- [One measure of a link's health](link-health.md) (overturned in part)
 - [A follower's current read in one round trip](current-reads.md)
 - [Where a call's time goes at high rates](latency-at-high-rates.md) (overturned in part)
 - [When an entry is proposed, and when answers leave](pacing.md) (overturned in part)
@@ -52,6 +52,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [One life for every call](one-life-for-every-call.md) (overturned in part)
 - [Reads that are checked at the commit](checked-reads.md)
 - [Blocking code: fewer trips, and a busy row that keeps up](blocking-code.md)
+- [Blocking code on small machines: where it ends](blocking-on-small-machines.md)
 - [One request path, run by many workers](request-path.md) (overturned in part)
 - [One loop, and running ahead of the log](sequencer.md) (overturned in part)
 - [Mixed commits](mixed-commits.md) (overturned in part)
@@ -75,6 +76,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Calls with no object](plain-calls.md)
 - [The compilers' turns on a full node](compilers-turns.md) (overturned in part)
 - [The spikes that end the search](spikes.md)
+- [The tail at peak](tail-at-peak.md)
 - [What the new rules cost an admission](admissions-cost-more-in-0-8.md)
 - [Other shapes against 0.5.0](other-shapes.md)
 - [Followers apply beside their loop](appliers.md)
@@ -118,6 +120,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Loading disk tables and building their indexes](bulk-disk-work.md)
 - [Disk reads that were wasted, or stood in the wrong line](disk-reads.md) (overturned in part)
 - [Disk tables that do not fit in memory](large-tables.md)
+- [Cold rows: who reads them](cold-rows.md)
 
 ## Interfaces and operation
 

@@ -303,6 +303,7 @@ A bug that touches several parts stands under one of them.
 | [A flood that began alone was not paced](a-flood-that-begins-alone-is-not-paced.md) | Fixed |
 | [A full disk filled the heap over many failovers](d5-full-disk-fills-the-heap.md) | Fixed |
 | [A long log filled the heap at each start](d5-long-log-fills-the-heap.md) | Fixed |
+| [A new lock manager began a warm-up](a-new-lock-manager-begins-a-warm-up.md) | Fixed |
 | [A program full of keyed records froze the lock manager](n-a-program-of-records-freezes-a-node.md) | Fixed |
 | [A read of rows with added columns filled the heap](n2-added-defaults-fill-the-heap.md) | Fixed |
 | [A short stall had calls refused long before their deadlines](a-short-stall-sheds-calls.md) | Fixed |
@@ -346,7 +347,6 @@ A bug that touches several parts stands under one of them.
 | [The locks that runs needed filled the heap](n5-needed-locks-fill-the-heap.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [Under overload, a much slower follower fell out](a-much-slower-follower-falls-out.md) | Fixed |
-| [A new lock manager began a warm-up](a-new-lock-manager-begins-a-warm-up.md) | Fixed |
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [Under overload, nodes spent their time on refusing reads](refusing-reads-takes-a-nodes-time.md) | Fixed |
 | [Watchers across a migration filled the heap](former-definitions-fill-the-heap.md) | Fixed |
@@ -538,7 +538,6 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A keyed answer of over 32 KiB was not repeated](a-long-keyed-answer-is-not-repeated.md) | Fixed |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | A limit |
 | [A note for the trail can end with its node](a-note-ends-with-its-node.md) | Open |
 | [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |
@@ -553,6 +552,7 @@ A bug that touches several parts stands under one of them.
 | [A grant could hide in a cut audit entry](a-grant-hides-in-a-cut-audit-entry.md) | Fixed |
 | [A grant of more rights ended that credential's HTTP requests](a-wider-grant-ends-http-requests.md) | Fixed |
 | [A key in quotes was another key](k5-quoted-key-is-another-key.md) | Fixed |
+| [A keyed answer of over 32 KiB was not repeated](a-long-keyed-answer-is-not-repeated.md) | Fixed |
 | [A large batch of changes made a node refuse its status](unread-changes-hide-the-status.md) | Fixed |
 | [A listener of an embedded node's end hung its application](a-listener-of-the-end-hangs-its-application.md) | Fixed |
 | [A missing --tls-ca read as "no node is answering"](o9-missing-tls-ca.md) | Fixed |
@@ -903,6 +903,7 @@ A bug that touches several parts stands under one of them.
 | [After a message with the number 0, a device that had left kept its place](packet-number-0-keeps-a-place.md) | Fixed |
 | [After a start with `storedClients`, each returning device needed a disk commit](a-list-unstamps-every-session.md) | Fixed |
 | [An Aedes on Redis could exit when that failed while it handled a will](aedes-exits-when-redis-fails-on-a-will.md) | Fixed |
+| [An Aedes that was killed between storing a message and publishing it had the repeat dropped](a-killed-aedes-leaves-an-unpublished-number.md) | Fixed |
 | [An asynchronous hook lost a will in an outage](an-asynchronous-hook-loses-a-will.md) | Fixed |
 | [An ended session's queue survived on Redis](an-ended-queue-survives-on-redis.md) | Fixed |
 | [`brokers finish-upgrade` did not see an old adapter behind a new agent](an-upgrade-misses-an-old-adapter.md) | Fixed |
