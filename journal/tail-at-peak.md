@@ -112,3 +112,34 @@ So the cache's own gain is in the first seconds. The tuner's is the compilers' b
    One cluster that had Java's inlining and its own profiles reached 3.95 µs and 735,000 after 30 s, on a kind host.
 2. **Compiled code is still thrown away.** In a log of three nodes with the cache, one to three optimised methods a second met a branch for the first time, even 20 s into the wave. `PerMethodTrapLimit=1` was not tried with the cache.
 3. **A batch of disk commits costs the lock manager about 0.8 ms**, by the rows above. A third is its own flush, a quarter its sends to five or six followers, and a seventh the write of its tables. A p99 of 12 ms needs no beat, and a shorter tail than the 19 ms that remained without one, whose cause was not traced.
+
+## This release against 0.8.0
+
+This compares 0.9.0's fixes and speed work together, up to the commit "List the changes for lossy zones, cold rows and the start cache", with 0.8.0 (eb7f3f58). It does not separate what the fixes cost from what the speed work gains.
+The two took turns on one machine, three times each, set up as above. Each measurement had a new cluster, and a cell lists the runs in order.
+
+**At a fixed 400,000 a second for 20 s, 0.9.0's p99 was worse in two runs of three**, and its p50 slightly better in all. The host withheld next to nothing, so it does not explain that, and the cause was not traced. No run of either release held 10 ms.
+
+| | 0.8.0 | 0.9.0 |
+| --- | --- | --- |
+| p50 in memory, ms | 3.74, 3.47, 3.49 | 3.38, 3.38, 3.31 |
+| p99 in memory | 15.5, 14.3, 11.9 | 12.3, **24.7, 50.8** |
+| The slowest call | 45, 57, 39 | 57, **185, 164** |
+| p50 on disk | 17.2, 16.3, 16.5 | 15.8, 15.9, 15.8 |
+| p99 on disk | 35.5, 34.3, 32.1 | 32.7, **58.4, 67.6** |
+| Wrong answers and failed calls | None | None |
+| The host's steal over all cores, whole seconds | 1, 0, 0 | 0, 0, 0 |
+
+**The slowest call in three kills was not compared.** The wave ran at 300,000 a second for 45 s, and lock managers were killed 10 s apart from its 20th second. Each run was given 85 s in all, which was too little.
+Five of the six were cut off in the final checks, before they reported, so their slowest calls, wrong answers and failed calls are unknown. The rate in each second survived.
+
+| | 0.8.0 | 0.9.0 |
+| --- | --- | --- |
+| The slowest call, ms | Lost in all three | Lost, lost, 215 |
+| The longest time with no commit, ms | Lost in all three | Lost, lost, 78 |
+| Commits in the worst second, thousands | 153, 281, 119 | 274, 269, 297 |
+| The host's steal over all cores, whole seconds | 26, 0, 0 | 1, 0, 0 |
+
+The one run that reported had no wrong answer and no failed call. It was also the smoothest of the six, so 215 ms is probably a best case, and the manual keeps 0.8.0's figure. The first run of 0.8.0 still had a p99 of 676 ms in its last second.
+
+**The return after a power cut was not measured**: no time was left for it.
