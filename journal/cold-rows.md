@@ -1,6 +1,6 @@
 # Cold rows: who reads them
 
-This follows [disk tables that do not fit in memory](large-tables.md). The aim was 80% of what the nodes' disks can read, and quick refusals past that. **Calls are four times quicker below the limit, but the limit has not moved, and it is under 80%.**
+This follows [disk tables that do not fit in memory](large-tables.md). The aim was 80% of what the nodes' disks can read, and quick refusals past that. **It is missed, and nothing was kept.** The design below made calls four times quicker below the limit, did not move the limit, and [lost under overload](#why-it-was-removed).
 
 ## The problem
 
@@ -29,6 +29,11 @@ An earlier run, with 500,000 users and no rule of 5 s, had 67,200 flat out again
 With the rows in the page cache but not in the node's, one run flat out made 153,000 a second against 125,000 on 0.8.0. At 60,000 the p99 was 19 ms on both, and the median 4.9 ms against 3.8.
 
 Nothing was measured with a disk for each node, across zones, or with 40 GB.
+
+## Why it was removed
+
+It is the commits "Let nearby followers take most cold reads" and "Ask for a neighbour only while a read could begin". With them, `CollapseTest.soItIsWithColdReadsInAnyOrderOfEvents` failed: at ten times the peak, with timeouts of 300 ms, one order of events got 87% of the peak answered, where 90% are required.
+Why was not traced. With the worse run at 60,000 and the unexplained one during merges, that outweighed the gain.
 
 ## What stands in the way
 

@@ -102,9 +102,6 @@ public interface Logs {
     /** All seats, those that are leaving too, each at the address by which this node knows it. */
     List<Seat> seats();
 
-    /** Whether the seat is in this node's rack, or neither has named one. */
-    boolean isNear(String seat);
-
     /**
      * Stops serving from the memory tables, gives up any lead, and copies the tables from another node. The node keeps its
      * vote. Not from within a call of a machine.

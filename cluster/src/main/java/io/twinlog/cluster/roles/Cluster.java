@@ -150,11 +150,6 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     }
 
     @Override
-    public boolean isNear(String seat) {
-        return context.racks.isNear(seat);
-    }
-
-    @Override
     public void holdLevel(boolean held) {
         context.levels.hold(held);
     }

@@ -1,7 +1,6 @@
 package io.twinlog.node.replica;
 
 import io.twinlog.cluster.Logs;
-import io.twinlog.cluster.Seat;
 import io.twinlog.ports.Clock;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.transactions.diskrows.FetchRequest;
@@ -29,21 +28,14 @@ final class FollowerReads implements StoreReader.Relief {
     /** The largest answer that a follower gives. The lock manager reads larger rows from its own disk. */
     private static final int ANSWER_BYTES = 256 << 10;
 
-    /** For each follower. It bounds the bytes that may be on their way. */
-    private static final int MOST_ERRANDS = 16;
-
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A follower that left any row out is not asked for this long. */
     private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** For so long it then gets only reads that would otherwise wait, or a dead one would hold up a few in every second. */
-    private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     private final class Follower implements StoreReader.Helper {
         final String address;
-        int errands;
         int rowsInFlight;
-        long failedAtNanos = Long.MIN_VALUE / 2;
+        long restsUntilNanos = Long.MIN_VALUE;
 
         /**
          * The window follows the speed of the follower's disk, so that its answers come well within {@link
@@ -61,21 +53,15 @@ final class FollowerReads implements StoreReader.Relief {
         }
 
         @Override
-        public int itemsInFlight() {
-            return rowsInFlight;
-        }
-
-        @Override
         public void get(List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
             ask(this, rows, done);
         }
 
         void noteEnded(int rows, boolean answered, long tookNanos) {
-            errands--;
             rowsInFlight -= rows;
             int change = !answered ? -window : tookNanos < PATIENCE_NANOS / 3 ? rows : -Math.ceilDiv(rows, 2);
             window = Math.clamp(window + change, LEAST_ROWS_IN_FLIGHT, MOST_ROWS_IN_FLIGHT);
-            failedAtNanos = answered ? failedAtNanos : clock.nowNanos();
+            restsUntilNanos = answered ? restsUntilNanos : clock.nowNanos() + REST_NANOS;
         }
     }
 
@@ -83,7 +69,7 @@ final class FollowerReads implements StoreReader.Relief {
     private final Clock clock;
     private final PeerCalls calls;
     private final Predicate<FetchResult> usable;
-    private final Map<Seat, Follower> followers = new LinkedHashMap<>();
+    private final Map<String, Follower> followers = new LinkedHashMap<>();
     private final SequencedSet<Errand> unanswered = new LinkedHashSet<>();
 
     FollowerReads(Logs logs, Clock clock, PeerCalls calls, Predicate<FetchResult> usable) {
@@ -94,20 +80,18 @@ final class FollowerReads implements StoreReader.Relief {
     }
 
     @Override
-    public StoreReader.@Nullable Helper idlest(boolean couldReadItself) {
+    public StoreReader.@Nullable Helper idlest() {
         if (logs.leadership() == 0) {
             return null;
         }
-        List<Seat> seats = logs.seats();
+        List<String> seats = logs.seatAddresses();
         followers.keySet().retainAll(seats);
         long now = clock.nowNanos();
         Follower idlest = null;
-        for (Seat seat : seats) {
-            Follower follower = followers.computeIfAbsent(seat, _ -> new Follower(seat.address()));
-            if (!seat.name().equals(logs.name())
-                    && (!couldReadItself || logs.isNear(seat.name()))
-                    && follower.errands < MOST_ERRANDS
-                    && now - follower.failedAtNanos >= (couldReadItself ? DOUBT_NANOS : REST_NANOS)
+        for (String address : seats) {
+            Follower follower = followers.computeIfAbsent(address, Follower::new);
+            if (!address.equals(logs.leaderAddress())
+                    && now >= follower.restsUntilNanos
                     && follower.room() >= LEAST_ROWS_IN_FLIGHT
                     && (idlest == null || follower.rowsInFlight < idlest.rowsInFlight)) {
                 idlest = follower;
@@ -119,7 +103,6 @@ final class FollowerReads implements StoreReader.Relief {
     private void ask(Follower follower, List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
         Errand errand = new Errand(follower, rows, done);
         unanswered.add(errand);
-        follower.errands++;
         follower.rowsInFlight += rows.size();
         calls.ask(
                 follower.address,

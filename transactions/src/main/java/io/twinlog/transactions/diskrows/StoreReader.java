@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. Once a few
- * short reads are in flight, nodes nearby take most of the rest. Distant ones help when those have to wait.
+ * Fetches from this node's table store, a bounded number of reads at a time, with many rows in each. When short reads
+ * have to wait for that, other nodes take some.
  *
  * <p>A scan's limit says little about its length, so every scan is first tried as a short one. It moves to the line of
  * long reads only once it has proved to be long.
@@ -47,31 +47,19 @@ public final class StoreReader implements DiskReader {
     /** Past this in all unfinished fetches together, each stops as soon as it has something. */
     private static final int UNFINISHED_BYTES = 16 << 20;
 
-    /** So many are read here in any case. That is enough for rows which need no disk. */
-    private static final int OWN_ITEMS = 8;
-
-    /** A cold read takes ten times the processor time of a call, and the node that asks has all the calls to run too. */
-    private static final int HELPERS_ITEMS_FOR_ONE_OWN = 4;
-
-    /** How long the line must have stood before distant nodes help, which costs a long round trip. */
+    /** How long the line must have stood before others help, which costs a round trip. */
     private static final long RELIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Other nodes' table stores. */
     public interface Relief {
-        /**
-         * Null if none can take more now.
-         *
-         * @param couldReadItself whether the asker has room for the read, and so wants only a near and reliable helper
-         */
+        /** Null if none can take more now. */
         @Nullable
-        Helper idlest(boolean couldReadItself);
+        Helper idlest();
     }
 
     public interface Helper {
         /** How many rows or short scans it takes at once. */
         int room();
-
-        int itemsInFlight();
 
         /** Always calls back, soon but not at once, with whichever of them it got. */
         void get(List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done);
@@ -115,7 +103,6 @@ public final class StoreReader implements DiskReader {
         private int itemsOutOfTurn;
         final Set<Read> inFlight = new LinkedHashSet<>();
         final int maxInFlight;
-        int itemsInFlight;
 
         Line(int maxInFlight) {
             this.maxInFlight = maxInFlight;
@@ -220,26 +207,17 @@ public final class StoreReader implements DiskReader {
             standingSinceNanos = Math.min(standingSinceNanos, clock.nowNanos());
             boolean helped = clock.nowNanos() - standingSinceNanos >= RELIEF_NANOS;
             while (helped && shortFetches.hasNext() && needsMore(queue.getFirst().fetch)) {
-                Helper helper = relief.idlest(false);
-                helped = helper != null;
-                if (helper != null) {
-                    ask(helper);
-                }
+                helped = askHelper(queue);
             }
         }
         standingSinceNanos = shortFetches.hasNext() ? standingSinceNanos : Long.MAX_VALUE;
     }
 
-    /** Null if this node should make the line's next read itself. */
-    private @Nullable Helper lessBusyNeighbour(Line line) {
-        int beyondOwn = line.itemsInFlight - OWN_ITEMS;
-        boolean mayShare = beyondOwn >= 0 && line.equals(shortFetches) && line.inFlight.size() < line.maxInFlight;
-        Helper helper = mayShare ? relief.idlest(true) : null;
-        return helper != null && helper.itemsInFlight() <= HELPERS_ITEMS_FOR_ONE_OWN * beyondOwn ? helper : null;
-    }
-
-    private void ask(Helper helper) {
-        Deque<Item> queue = shortFetches.queue;
+    private boolean askHelper(Deque<Item> queue) {
+        Helper helper = relief.idlest();
+        if (helper == null) {
+            return false;
+        }
         List<Item> items = new ArrayList<>();
         while (items.size() < helper.room() && shortFetches.hasNext()) {
             items.add(queue.removeFirst());
@@ -257,6 +235,7 @@ public final class StoreReader implements DiskReader {
                 }
             }
         });
+        return true;
     }
 
     private void moveToLongLine(Item item) {
@@ -288,13 +267,10 @@ public final class StoreReader implements DiskReader {
         while (line.hasNext()) {
             FetchRequest first = line.queue.getFirst().wanted;
             byte[] to = first.to();
-            Helper neighbour = lessBusyNeighbour(line);
             if (!needsMore(line.queue.getFirst().fetch)) {
                 finish(line.queue.removeFirst().fetch, null);
             } else if (!state.isLoaded() || line.inFlight.size() >= line.maxInFlight) {
                 return;
-            } else if (neighbour != null) {
-                ask(neighbour);
             } else if (to == null) {
                 getRows(line);
             } else if (line.equals(shortFetches)) {
@@ -320,7 +296,7 @@ public final class StoreReader implements DiskReader {
         Consumer<Optional<Store.Page>> done = page -> {
             if (page.filter(item::isAnsweredByTrial).isPresent()) {
                 read.end(List.of(page.get()));
-            } else if (read.leave()) {
+            } else if (shortFetches.inFlight.remove(read)) {
                 moveToLongLine(item);
             }
         };
@@ -384,19 +360,11 @@ public final class StoreReader implements DiskReader {
             this.line = line;
             this.items = items;
             line.inFlight.add(this);
-            line.itemsInFlight += items.size();
-        }
-
-        /** Returns false if it has ended before. */
-        boolean leave() {
-            boolean wasInFlight = line.inFlight.remove(this);
-            line.itemsInFlight -= wasInFlight ? items.size() : 0;
-            return wasInFlight;
         }
 
         /** Items past the last page go back to the head of the line, and all do if the store's content was replaced. */
         void end(List<Store.Page> pages) {
-            if (!leave()) {
+            if (!line.inFlight.remove(this)) {
                 return;
             }
             int answered = startedUnder == state.loads() ? pages.size() : 0;

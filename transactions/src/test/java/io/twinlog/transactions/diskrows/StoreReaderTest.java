@@ -11,15 +11,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreReaderTest {
@@ -36,28 +33,6 @@ class StoreReaderTest {
     private long now;
     private long askedBytes;
     private StoreReader reader;
-    private @Nullable Helper helper;
-    private boolean isHelperNear;
-
-    /** It never answers. */
-    private static final class Helper implements StoreReader.Helper {
-        int items;
-
-        @Override
-        public int room() {
-            return 64;
-        }
-
-        @Override
-        public int itemsInFlight() {
-            return items;
-        }
-
-        @Override
-        public void get(List<FetchRequest> rows, Consumer<Map<FetchRequest, FetchResult>> done) {
-            items += rows.size();
-        }
-    }
 
     @BeforeEach
     @SuppressWarnings("unchecked")
@@ -87,7 +62,7 @@ class StoreReaderTest {
                         return 0;
                     }
                 },
-                couldReadItself -> couldReadItself && !isHelperNear ? null : helper);
+                () -> null);
     }
 
     private void fetch(Consumer<List<FetchResult>> done) {
@@ -107,37 +82,6 @@ class StoreReaderTest {
 
         assertThat(found).hasSize(1);
         assertThat(found.getFirst().page().rows().getFirst().value()).containsExactly(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 8, 0", "true, 30, 17", "false, 30, 0"})
-    void aHelperNearbyTakesMostOfWhatComesWhileAFewReadsAreInFlight(boolean isNear, int reads, int helped) {
-        Helper idle = new Helper();
-        helper = idle;
-        isHelperNear = isNear;
-
-        for (int read = 0; read < reads; read++) {
-            fetch(_ -> {});
-            reader.poll();
-        }
-
-        assertThat(idle.items).isEqualTo(helped);
-        assertThat(gets).hasSize(reads - helped);
-    }
-
-    @Test
-    void readsThatEndAtOnceNeedNoHelper() {
-        Helper idle = new Helper();
-        helper = idle;
-        isHelperNear = true;
-
-        for (int read = 0; read < 100; read++) {
-            fetch(_ -> {});
-            reader.poll();
-            gets.removeFirst().answer(1);
-        }
-
-        assertThat(idle.items).isZero();
     }
 
     private static FetchRequest scanOf(int prefix) {
