@@ -240,6 +240,7 @@ A bug that touches several parts stands under one of them.
 | [A transaction waited for a locked row that it never asked for](reading-ahead-waits-for-a-lock.md) | Fixed |
 | [A transaction's own locks got it refused for good](own-locks-get-a-transaction-refused.md) | Fixed |
 | [A writer could stop nodes with a bad record of its own key](x1-bad-record-stops-the-nodes.md) | Fixed |
+| [An adapter that ended its input could lose its answers](a-half-closed-socket-loses-its-answers.md) | Fixed |
 | [An add that made its row ignored the column's default](s2-an-add-ignores-the-default.md) | Fixed |
 | [An answer differed from its version by a column that was added meanwhile](s9-a-column-is-added-during-a-call.md) | Fixed |
 | [An idempotency key lowered the limits on steps and rows](a-key-lowers-the-limits.md) | Fixed |
@@ -596,6 +597,7 @@ A bug that touches several parts stands under one of them.
 | [An import wiped a column that was added while it ran](s3-an-import-wipes-an-added-column.md) | Fixed |
 | [An order was missing from the trail if its node ended](an-order-ends-with-its-node.md) | Fixed |
 | [An upgrade ended the tokens past a new limit](op3-upgrade-ends-tokens-past-a-new-limit.md) | Fixed |
+| [`audit` failed beside a starting node](audit-fails-beside-a-starting-node.md) | Fixed |
 | [By default a tenant could gain more than it may give](a-tenant-gains-more-than-it-may-give.md) | Fixed |
 | [Calls hung for ever after an embedded node ended](j6-calls-hang-after-an-embedded-kill.md) | Fixed |
 | [Calls that repeated a long key deposed the lock manager](repeated-long-keys-depose-the-lock-manager.md) | Fixed |

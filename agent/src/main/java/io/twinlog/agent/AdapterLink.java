@@ -2,6 +2,7 @@ package io.twinlog.agent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Denied;
 import io.twinlog.client.TwinlogException;
@@ -86,9 +87,11 @@ final class AdapterLink {
         return new Reply(id);
     }
 
-    /** Stops or resumes the reading of requests. */
+    /** Stops or resumes the reading of requests. Netty fails if asked to read a {@link HalfClosedSocket}. */
     void pace() {
-        if (limited >= MOST_OPEN_REQUESTS || out.waitingAnswers() >= MOST_UNREAD_ANSWERS) {
+        if (((DuplexChannel) channel).isInputShutdown()) {
+            return;
+        } else if (limited >= MOST_OPEN_REQUESTS || out.waitingAnswers() >= MOST_UNREAD_ANSWERS) {
             channel.config().setAutoRead(false);
         } else if (limited <= MOST_OPEN_REQUESTS / 2 && !channel.config().isAutoRead()) {
             channel.config().setAutoRead(true);

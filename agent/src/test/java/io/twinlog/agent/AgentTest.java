@@ -168,6 +168,25 @@ class AgentTest {
         assertThat(connections).hasSize(count);
     }
 
+    /** The node is frozen, so the agent has stopped reading when its input ends. */
+    @Test
+    void soTheyAreIfTheInputEndsWhileTheMostAreOpen() throws IOException {
+        ask(admit("first", "ada"));
+        int count = 4100;
+        cluster.pause();
+        try {
+            for (int i = 0; i < count; i++) {
+                send(admit("most-" + i, "ada"));
+            }
+            socket.shutdownOutput();
+            Waiting.sleep(Duration.ofMillis(200));
+        } finally {
+            cluster.resume();
+        }
+        assertThat(lines.lines().filter(line -> Json.parse(line).optional("id", _ -> true, false)))
+                .hasSize(count);
+    }
+
     @Test
     void anAdapterThatIsBehindGetsEachConnectionsLatestRightsHoweverLongTheyAre() throws IOException {
         setPassword("fleet", "key".getBytes(UTF_8));

@@ -91,6 +91,20 @@ class StrangerNodeTest {
         }
     }
 
+    /** The seat refuses a replica without its root hash, so that never loads the tables. */
+    @Test
+    void theTrailIsReadThoughTheNodeThatAnswersHasYetToLoad() throws IOException {
+        NodeSpec at = NodeSpec.onLoopback(1).getFirst();
+        Process replica = startReplica(at, List.of());
+        try (Twinlog db = connect(at.seat(), ours)) {
+            awaitStatus(db.onNode(at.seat()), status -> !status.ready());
+            AuditReads.Query all = new AuditReads.Query(Version.ZERO, 0, true, "", "", 10);
+            assertThat(new Audit(db.onNode(at.seat())).read(all).join().entries()).isNotEmpty();
+        } finally {
+            replica.destroyForcibly().onExit().join();
+        }
+    }
+
     private Process startReplica(NodeSpec at, List<String> flags) throws IOException {
         List<String> arguments = new ArrayList<>(flags);
         arguments.addAll(List.of(

@@ -25,6 +25,8 @@ import java.util.function.IntPredicate;
  * Before that only the {@link AuditTrail} is left.
  */
 public final class AuditReads {
+    public static final String NOT_LOADED = "this node has yet to load its disk tables";
+
     private static final int PAGE_BYTES = 256 << 10;
     private static final int MOST_ROWS = 2048;
     private static final Version LAST = new Version(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -72,7 +74,7 @@ public final class AuditReads {
     /** @param head the store has the change log up to here */
     public CompletableFuture<Page> read(Version head) {
         if (!disk.isLoaded()) {
-            throw ErrorCode.UNAVAILABLE.failure("this node has yet to load its disk tables");
+            throw ErrorCode.UNAVAILABLE.failure(NOT_LOADED);
         } else if (query.actionsOnly || !log.hasBegun()) {
             return readNotes(LAST);
         }

@@ -13,6 +13,7 @@ import io.twinlog.transactions.state.AuditNote;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -40,25 +41,32 @@ public record Audit(Twinlog client) {
                 "credential", query.credential(),
                 "table", query.table(),
                 "limit", query.limit());
-        // The client may be talking to a read replica, and to another node from one call to the next.
+        // The client may be talking to a replica or a starting node, and to another node from one call to the next.
         return ActivityReports.ask(client, AuditActions.READ, wish, AuditReads.Page.class)
-                .exceptionallyCompose(error -> isFromAReplica(error)
-                        ? new Operator(client).status().thenCompose(status -> {
-                            NodeStatus.LockManager manager = status.lockManager();
-                            return manager == null
-                                    ? CompletableFuture.failedFuture(error)
-                                    : ActivityReports.ask(
-                                            client.onNode(manager.address()),
-                                            AuditActions.READ,
-                                            wish,
-                                            AuditReads.Page.class);
-                        })
+                .exceptionallyCompose(error -> lacksTheTrail(error)
+                        ? new Operator(client).status().thenCompose(status -> readAtASeat(status, wish, error))
                         : CompletableFuture.failedFuture(error));
     }
 
-    private static boolean isFromAReplica(Throwable error) {
+    /** Asks the lock manager, or each seat in turn if the node knows of none. */
+    private CompletableFuture<AuditReads.Page> readAtASeat(NodeStatus status, Object wish, Throwable refusal) {
+        NodeStatus.LockManager manager = status.lockManager();
+        List<String> addresses = manager != null
+                ? List.of(manager.address())
+                : status.seats().stream().map(seat -> seat.address()).toList();
+        CompletableFuture<AuditReads.Page> page = CompletableFuture.failedFuture(refusal);
+        for (String address : addresses) {
+            page = page.exceptionallyCompose(error -> lacksTheTrail(error)
+                    ? ActivityReports.ask(client.onNode(address), AuditActions.READ, wish, AuditReads.Page.class)
+                    : CompletableFuture.failedFuture(error));
+        }
+        return page;
+    }
+
+    private static boolean lacksTheTrail(Throwable error) {
         return Problem.of(error)
-                .filter(problem -> problem.message().contains(AuditActions.NOT_ON_A_REPLICA))
+                .map(Problem::message)
+                .filter(why -> why.contains(AuditActions.NOT_ON_A_REPLICA) || why.contains(AuditReads.NOT_LOADED))
                 .isPresent();
     }
 
