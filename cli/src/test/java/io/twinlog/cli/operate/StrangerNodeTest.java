@@ -99,7 +99,8 @@ class StrangerNodeTest {
         try (Twinlog db = connect(at.seat(), ours)) {
             awaitStatus(db.onNode(at.seat()), status -> !status.ready());
             AuditReads.Query all = new AuditReads.Query(Version.ZERO, 0, true, "", "", 10);
-            assertThat(new Audit(db.onNode(at.seat())).read(all).join().entries()).isNotEmpty();
+            assertThat(new Audit(db.onNode(at.seat())).read(all).join().entries())
+                    .isNotEmpty();
         } finally {
             replica.destroyForcibly().onExit().join();
         }
