@@ -151,10 +151,7 @@ final class ArtemisSide {
     }
 
     boolean hasAccepted(String clientId, int number) {
-        return server.isActive()
-                && StoredSession.of(server, clientId)
-                        .filter(stored -> stored.hasAccepted(number))
-                        .isPresent();
+        return server.isActive() && StoredSession.hasAccepted(server, clientId, number);
     }
 
     QueueAliases aliases() {

@@ -130,8 +130,7 @@ final class LocalReceipts extends TransactionOperationAbstract {
     }
 
     private boolean isOpen(int number) {
-        return cache().filter(numbers -> numbers.contains(ByteUtil.intToBytes(number)))
-                .isPresent();
+        return StoredSession.hasAccepted(server, clientId, number);
     }
 
     private Optional<DuplicateIDCache> cache() {

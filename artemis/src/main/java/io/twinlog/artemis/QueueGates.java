@@ -19,6 +19,7 @@ import org.apache.activemq.artemis.core.postoffice.impl.LocalQueueBinding;
 import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shuts queues to new messages, by a filter that matches nothing. Peers would go on choosing a disabled queue, which drops messages.
@@ -28,7 +29,14 @@ import org.apache.activemq.artemis.core.server.Queue;
  * broker two hops away hears of no other, and so goes on sending.
  */
 final class QueueGates {
-    private static final String SHUT = "FALSE AND ";
+    /** The open filter follows. No user's own selector begins so. */
+    private static final String SHUT = "FALSE AND twinlog_retired IS NULL AND ";
+
+    /** A plugin of 0.8.0 put only this before the open filter. */
+    private static final String SHUT_BY_0_8 = "FALSE AND ";
+
+    /** How the filter begins that Artemis gives to an MQTT subscription's queue. */
+    private static final String OF_MQTT = "NOT ((AMQAddress = '";
 
     /** A peer may still take such a queue for shut. */
     private static final String REOPENED = "open";
@@ -72,17 +80,33 @@ final class QueueGates {
                 .toList();
     }
 
-    private static boolean isCopyOfAShutOne(QueueConfiguration queue) {
-        return String.valueOf(queue.getFilterString()).startsWith(SHUT)
+    /** Empty unless it is the filter of a shut queue. */
+    private static Optional<String> openFilterIn(String filter) {
+        if (filter.startsWith(SHUT)) {
+            return Optional.of(filter.substring(SHUT.length()));
+        }
+        return filter.startsWith(SHUT_BY_0_8 + OF_MQTT)
+                ? Optional.of(filter.substring(SHUT_BY_0_8.length()))
+                : Optional.empty();
+    }
+
+    private boolean isCopyOfAShutOne(QueueConfiguration queue) {
+        return openFilterIn(String.valueOf(queue.getFilterString())).isPresent()
+                && mayBeOfAPeer(queue.getUser())
                 && queue.getRoutingType() == RoutingType.MULTICAST
                 && !queue.isConfigurationManaged()
                 && SubscriptionName.of(queue.getName()).isPresent();
     }
 
+    /** Artemis records no queue's maker if its security is off. */
+    private boolean mayBeOfAPeer(@Nullable SimpleString maker) {
+        return maker == null || maker.toString().equals(server.getConfiguration().getClusterUser());
+    }
+
     /** A peer that scales down makes its queues here with their present filters. The copy gets the open one, and a gate. */
     void beforeCreate(QueueConfiguration queue) {
         if (isCopyOfAShutOne(queue)) {
-            queue.setFilterString(queue.getFilterString().toString().substring(SHUT.length()));
+            queue.setFilterString(openFilterIn(queue.getFilterString().toString()).orElseThrow());
             arriving.add(queue.getName());
         } else {
             arriving.remove(queue.getName());
@@ -149,7 +173,7 @@ final class QueueGates {
             return;
         }
         String present = Objects.toString(Filter.toFilterString(queue.getFilter()), "TRUE");
-        String open = present.startsWith(SHUT) ? present.substring(SHUT.length()) : present;
+        String open = openFilterIn(present).orElse(present);
         queue.setFilter(FilterImpl.createFilter(isShut(queue) ? SHUT + open : open));
         Routes.of(server)
                 .getExistingBindingsForRoutingAddress(queue.getAddress())

@@ -19,7 +19,7 @@ final class Store implements AutoCloseable {
     final SubscriptionQueues subscriptions;
     final @Nullable SharedQueues queues;
     final LocalIds ids = new LocalIds();
-    final OpenExchanges exchanges = new OpenExchanges();
+    final OpenExchanges exchanges;
     final BacklogRoom backlogs = new BacklogRoom();
     final Intake intake = new Intake(System::nanoTime);
     final SessionAuditor auditor;
@@ -49,6 +49,7 @@ final class Store implements AutoCloseable {
                 .leavesUnknownUsers(settings.otherUsers())
                 .passiveUntil(activation)
                 .open();
+        this.exchanges = new OpenExchanges(broker);
         this.queues = settings.queues().isEmpty() ? null : new SharedQueues(server, broker, settings.queues());
         this.subscriptions = new SubscriptionQueues(server);
         this.sessions = new SessionRules(server, queues, subscriptions);

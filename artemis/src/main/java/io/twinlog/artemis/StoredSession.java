@@ -71,8 +71,8 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
     }
 
     /** Whether Artemis has taken a message of QoS 2 with this number, which the device has yet to release. */
-    boolean hasAccepted(int number) {
-        return publishCacheOf(server, state.getClientId())
+    static boolean hasAccepted(ActiveMQServer server, String clientId, int number) {
+        return publishCacheOf(server, clientId)
                 .filter(numbers -> numbers.contains(ByteUtil.intToBytes(number)))
                 .isPresent();
     }

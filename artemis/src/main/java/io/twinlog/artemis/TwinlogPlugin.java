@@ -100,11 +100,14 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
 
             @Override
             public void preDeActivate() {
-                Optional.ofNullable(store).ifPresent(open -> open.exchanges.stop(open.broker));
+                Optional.ofNullable(store).ifPresent(open -> open.exchanges.beforeStop(server.getConfiguration()));
             }
 
             @Override
             public void deActivate() {
+                Optional.ofNullable(store)
+                        .filter(open -> StoredSession.isStopping(server))
+                        .ifPresent(open -> open.exchanges.stop());
                 Optional.ofNullable(store).ifPresent(Store::onInactive);
             }
 

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Inquiries;
@@ -21,8 +24,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.server.ActivateCallback;
@@ -141,7 +146,8 @@ class StopsAndReturnsTest extends MovingDevice {
         plain.createQueue(QueueConfiguration.of(id + "." + topic)
                 .setAddress(topic)
                 .setRoutingType(RoutingType.MULTICAST)
-                .setFilterString("FALSE AND TRUE"));
+                .setUser(plain.getConfiguration().getClusterUser())
+                .setFilterString("FALSE AND NOT ((AMQAddress = 'activemq.management'))"));
         plain.stop();
         home.server().start();
 
@@ -150,6 +156,82 @@ class StopsAndReturnsTest extends MovingDevice {
         assertThat(queues()).extracting(Queue::getFilter).noneMatch(MovingDevice::isShut);
         publish(home, "new");
         assertThat(device.receive()).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSelectorThatBeginsLikeAGateIsLeftAlone(boolean isScaledDown) throws Exception {
+        useANewPair();
+        String selector = "FALSE AND level = 'low' OR level IS NULL";
+        String name = id + "." + topic;
+        try (ClientSession office = fleet.session(home, "office")) {
+            office.createQueue(QueueConfiguration.of(name)
+                    .setAddress(topic)
+                    .setRoutingType(RoutingType.MULTICAST)
+                    .setFilterString(selector));
+        }
+        publish(home, "before");
+        if (isScaledDown) {
+            scaleDown();
+            home = away;
+        }
+        home.server().stop();
+        home.server().start();
+        publish(home, "after");
+
+        assertThat(queues()).singleElement().satisfies(queue -> {
+            assertThat(queue.getFilter().getFilterString()).hasToString(selector);
+            await(() -> queue.getMessageCount() == 2);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 600_000})
+    void aGracefulStopServesQos2AndLeavesItsReceipts(long timeoutMillis) throws Exception {
+        home = fleet.startBroker("graceful" + id);
+        BareClient reader = fleet.device(home, "r" + id, "office");
+        assertThat(reader.subscribe(topic)).isTrue();
+        try (reader;
+                BareClient device = connect(home, false)) {
+            beginAGracefulStop(timeoutMillis);
+            device.send(ofQos2("last")).await(MqttMessageType.PUBREC);
+            assertThat(reader.receive()).isEqualTo("last");
+        }
+        await(() -> !home.server().isActive());
+
+        assertThat(firstAfterRepeating("last", away)).isEqualTo("end");
+    }
+
+    @Test
+    void andSoDoesOneThatRunsOutOfTime() throws Exception {
+        home = fleet.startBroker("hurried" + id);
+        connect(home, false).send(ofQos2("last")).await(MqttMessageType.PUBREC);
+        beginAGracefulStop(OpenExchanges.LAST_MILLIS + 500);
+        await(() -> !home.server().isActive());
+
+        assertThat(firstAfterRepeating("last", away)).isEqualTo("end");
+    }
+
+    /** Returns once Artemis waits for its clients. */
+    private void beginAGracefulStop(long timeoutMillis) {
+        ActiveMQServer server = home.server();
+        server.getConfiguration().setGracefulShutdownEnabled(true).setGracefulShutdownTimeout(timeoutMillis);
+        var peers = server.getClusterManager();
+        new Thread(new FutureTask<>(() -> {
+                    server.stop();
+                    return true;
+                }))
+                .start();
+        await(() -> !peers.isStarted());
+    }
+
+    /** What a reader gets first, if the device sends its message again and another sends "end". */
+    private String firstAfterRepeating(String text, Artemis broker) throws IOException {
+        BareClient reader = fleet.device(broker, "r" + id, "office");
+        assertThat(reader.subscribe(topic)).isTrue();
+        connect(broker, false).send(ofQos2(text, true)).await(MqttMessageType.PUBREC);
+        publish(broker, "end");
+        return reader.receive();
     }
 
     @Test
@@ -216,12 +298,14 @@ class StopsAndReturnsTest extends MovingDevice {
     }
 
     private MqttMessage ofQos2(String text) {
-        return MqttMessageBuilders.publish()
-                .topicName(topic)
-                .qos(MqttQoS.EXACTLY_ONCE)
-                .messageId(1)
-                .payload(Unpooled.copiedBuffer(text, UTF_8))
-                .build();
+        return ofQos2(text, false);
+    }
+
+    private MqttMessage ofQos2(String text, boolean isDup) {
+        return new MqttPublishMessage(
+                new MqttFixedHeader(MqttMessageType.PUBLISH, isDup, MqttQoS.EXACTLY_ONCE, false, 0),
+                new MqttPublishVariableHeader(topic, 1),
+                Unpooled.copiedBuffer(text, UTF_8));
     }
 
     @Test
