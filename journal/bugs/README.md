@@ -826,6 +826,10 @@ A bug that touches several parts stands under one of them.
 | [Acknowledged sends vanished when another broker declared their queue](sends-vanish-when-a-queue-is-declared-elsewhere.md) | Fixed |
 | [After a crash near the end of a batch of IDs, a replaced session kept its stamp](a-replaced-session-keeps-its-stamp.md) | Fixed |
 | [After a scale-down of Artemis, a granted subscription got no messages](a-scale-down-leaves-a-subscription-deaf.md) | Fixed |
+| [Under Artemis's graceful shutdown, QoS 2 got no answer and the stop never ended](a-graceful-stop-of-artemis-ignores-qos-2.md) | Fixed |
+| [Artemis deleted a subscription whose selector began with FALSE AND](a-selector-passes-for-a-gate.md) | Fixed |
+| [QoS 2 arrived twice if a restarted Artemis did not load its session](an-unloaded-session-doubles-qos-2.md) | Fixed |
+| [A scale-down set a live backlog aside if its device had been on the peer](a-scale-down-sets-a-live-backlog-aside.md) | Fixed |
 | [An acceptor that was added later escaped the check of login modules](a-later-acceptor-escapes-the-check-of-modules.md) | Fixed |
 | [An acceptor with no clients closed the rightful owner](b5-an-idle-acceptor-closes-the-owner.md) | Fixed |
 | [An Artemis that restarted in its JVM delivered no message of QoS 1](a-restarted-artemis-keeps-a-closed-journal.md) | Fixed |

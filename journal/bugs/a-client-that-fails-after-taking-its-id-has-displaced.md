@@ -9,4 +9,4 @@
 **What a fix needs.** A takeover in two steps, in which the owner is told only once the newcomer has its CONNACK, and gets its row back otherwise. That is a second commit for each takeover, and brokers of 0.6 act on the first. It was not tried.
 It would help only with the failed write and the plugin. A device that gives up while its CONNACK is on its way looks to its broker like one that stays, for which the owner must be closed.
 
-**Test.** `BrokerTest.aClientThatIsRefusedAfterItHasTakenItsIdDisplacesNobody`, which is expected to fail.
+**Test.** `BrokerTest.aClientThatIsRefusedAfterItHasTakenItsIdDisplacesNobody`, which is expected to fail. `aClientThatLeavesAfterItHasTakenItsIdHasClosedTheOwner` holds what the manual says of it meanwhile.

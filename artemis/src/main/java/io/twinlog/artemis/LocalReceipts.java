@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.apache.activemq.artemis.api.core.Pair;
 import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTConnection;
@@ -22,8 +23,8 @@ import org.apache.activemq.artemis.core.transaction.TransactionOperationAbstract
 import org.apache.activemq.artemis.utils.ByteUtil;
 
 /**
- * A session's {@link Receipts} in the broker's journal, for after a restore. That may revive a session whose device has since given
- * its open numbers to other messages, and Artemis goes by the numbers alone.
+ * A session's {@link Receipts} in the broker's journal, since Artemis goes by the numbers alone. A device may have given those
+ * to other messages, if a restore has revived its session, or if Artemis has kept the numbers without the session.
  *
  * <p>Each lies beside its number in Artemis's own cache, and so ends with the session. It is written in its message's transaction, and
  * deleted in that of a later one, so it costs no flush.
@@ -66,18 +67,35 @@ final class LocalReceipts extends TransactionOperationAbstract {
 
     /** Reads those of the session that the connection resumes. After a restore, they count as the device's. */
     synchronized void resume(Receipts receipts) {
-        for (Pair<byte[], Long> entry : cache().map(DuplicateIDCache::getMap).orElse(List.of())) {
+        forEachStored(server, clientId, (number, digest) -> {
+            spend(number);
+            stored.put(number, digest);
+            if (!isOpen(number)) {
+                spend(number);
+            } else if (isRestored) {
+                receipts.accepted(number, digest);
+            }
+        });
+    }
+
+    /** The digests of the ID's unreleased messages, by their numbers. Artemis keeps them even if it does not load their session. */
+    static Map<Integer, Integer> openOn(ActiveMQServer server, String clientId) {
+        Map<Integer, Integer> open = new HashMap<>();
+        forEachStored(server, clientId, (number, digest) -> {
+            if (StoredSession.hasAccepted(server, clientId, number)) {
+                open.put(number, digest);
+            }
+        });
+        return open;
+    }
+
+    private static void forEachStored(ActiveMQServer server, String clientId, BiConsumer<Integer, Integer> action) {
+        for (Pair<byte[], Long> entry : StoredSession.publishCacheOf(server, clientId)
+                .map(DuplicateIDCache::getMap)
+                .orElse(List.of())) {
             if (entry.getA().length == ENTRY_BYTES) {
                 ByteBuffer fields = ByteBuffer.wrap(entry.getA());
-                int number = fields.getInt();
-                int digest = fields.getInt();
-                spend(number);
-                stored.put(number, digest);
-                if (!isOpen(number)) {
-                    spend(number);
-                } else if (isRestored) {
-                    receipts.accepted(number, digest);
-                }
+                action.accept(fields.getInt(), fields.getInt());
             }
         }
     }

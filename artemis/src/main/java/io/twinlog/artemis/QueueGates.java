@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * broker two hops away hears of no other, and so goes on sending.
  */
 final class QueueGates {
+    /** In place of the ID of the first late message. */
+    static final long NONE_LATE = Long.MAX_VALUE;
+
     /** The open filter follows. No user's own selector begins so. */
     private static final String SHUT = "FALSE AND twinlog_retired IS NULL AND ";
 
@@ -118,7 +121,7 @@ final class QueueGates {
             try {
                 synchronized (server.getPostOffice()) {
                     // Its backlog has yet to come, and the peer has set the late messages aside.
-                    shut(queue, Long.MAX_VALUE);
+                    shut(queue, NONE_LATE);
                 }
             } catch (Exception failure) {
                 throw new ActiveMQException("the queue " + queue.getName() + " cannot be shut: " + failure);

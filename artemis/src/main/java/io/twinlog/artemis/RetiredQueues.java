@@ -21,6 +21,7 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.protocol.mqtt.PacketIdCorrelationKey;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerSession;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -93,7 +94,7 @@ final class RetiredQueues {
 
     /** Those from after the move, and those of QoS 2 that the device may have got, which its next session would take for new ones. */
     private Predicate<Message> unfitFor(MQTTSessionState session, Queue queue) {
-        long firstLate = gates.firstLate(queue).orElse(Long.MAX_VALUE);
+        long firstLate = gates.firstLate(queue).orElse(QueueGates.NONE_LATE);
         MQTTStateManager manager = MQTTStateManager.getInstance(server);
         String clientId = session.getClientId();
         boolean mayHaveSome = manager.packetIdCorrelationExistsForClient(clientId)
@@ -119,6 +120,25 @@ final class RetiredQueues {
     private void revive(Queue queue) throws Exception {
         gates.open(queue);
         offers.remove(queue.getName());
+    }
+
+    /** A peer that scales down puts its backlog in this broker's queues of the same names. Its new IDs must not make it late. */
+    void beforeSend(ServerSession session, Message message) throws ActiveMQException {
+        try {
+            for (Queue queue : ScaleDowns.targetsOf(server, session, message)) {
+                long firstLate = gates.firstLate(queue).orElse(QueueGates.NONE_LATE);
+                if (firstLate != QueueGates.NONE_LATE) {
+                    setAside(queue, earlier -> earlier.getMessageID() >= firstLate);
+                    synchronized (server.getPostOffice()) {
+                        if (gates.isShut(queue)) {
+                            gates.shut(queue, QueueGates.NONE_LATE);
+                        }
+                    }
+                }
+            }
+        } catch (Exception failure) {
+            throw new ActiveMQException("a retired queue cannot take a peer's backlog: " + failure);
+        }
     }
 
     /** The ID has no outdated session any more. */

@@ -5,6 +5,7 @@ import io.twinlog.broker.Fate;
 import io.twinlog.broker.Login;
 import io.twinlog.broker.policy.Rights;
 import io.twinlog.protocol.Version;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +38,23 @@ record SessionShelf(
         return !clientIds().isEmpty();
     }
 
+    /** With those of which Artemis has kept only the unreleased messages. */
     @Override
     public Set<String> clientIds() {
-        return StoredSession.whileRunning(
+        Set<String> all = new HashSet<>(StoredSession.whileRunning(
                 server,
-                () -> MQTTStateManager.getInstance(server).getSessionStates().keySet());
+                () -> MQTTStateManager.getInstance(server).getSessionStates().keySet()));
+        for (String clientId : stamps.clientIds()) {
+            if (!all.contains(clientId) && hasUnreleased(clientId)) {
+                all.add(clientId);
+            }
+        }
+        return all;
+    }
+
+    private boolean hasUnreleased(String clientId) {
+        return StoredSession.whileRunning(
+                server, () -> !LocalReceipts.openOn(server, clientId).isEmpty());
     }
 
     @Override
@@ -49,10 +62,13 @@ record SessionShelf(
         return StoredSession.isStopping(server);
     }
 
-    /** The row says whether the device of a held will has been elsewhere. A session leaves that will behind, so it is looked for first. */
+    /**
+     * The row has the receipts of unreleased messages, and says whether their device, or that of a held will, has been elsewhere. A
+     * session leaves both behind, so it is looked for first.
+     */
     @Override
     public boolean needsRecordOf(String clientId) {
-        return find(clientId).isPresent() || wills.holdsOneOf(clientId);
+        return find(clientId).isPresent() || wills.holdsOneOf(clientId) || hasUnreleased(clientId);
     }
 
     private Optional<StoredSession> find(String clientId) {
@@ -61,7 +77,7 @@ record SessionShelf(
 
     @Override
     public @Nullable String stampOf(String clientId) {
-        return stamps.of(clientId);
+        return find(clientId).isEmpty() && hasUnreleased(clientId) ? stamps.lastOf(clientId) : stamps.of(clientId);
     }
 
     @Override
@@ -73,6 +89,12 @@ record SessionShelf(
     public CompletableFuture<?> discard(String clientId) {
         onCurrent(clientId);
         return change(clientId, this::discard);
+    }
+
+    private CompletableFuture<?> forgetExchanges(String clientId) {
+        return StoredSession.hasExchanges(server, clientId)
+                ? BrokerTask.start(server, () -> StoredSession.forgetExchanges(server, clientId))
+                : CompletableFuture.completedFuture(true);
     }
 
     private void discard(StoredSession stored) throws Exception {
@@ -108,9 +130,7 @@ record SessionShelf(
             onCurrent(clientId);
         }
         if (stored == null) {
-            return StoredSession.hasExchanges(server, clientId)
-                    ? BrokerTask.start(server, () -> StoredSession.forgetExchanges(server, clientId))
-                    : CompletableFuture.completedFuture(true);
+            return forgetExchanges(clientId);
         } else if (fate == Fate.ENDED) {
             return BrokerTask.start(server, () -> discard(stored));
         } else if (fate == Fate.OUTDATED) {
@@ -169,11 +189,10 @@ record SessionShelf(
         void apply(StoredSession stored) throws Exception;
     }
 
+    /** For a session that has ended or moved. If Artemis has kept only its numbers, those go. */
     private CompletableFuture<?> change(String clientId, Change change) {
         StoredSession stored = find(clientId).orElse(null);
         subscriptions.beforeAnEnd();
-        return stored == null
-                ? CompletableFuture.completedFuture(true)
-                : BrokerTask.start(server, () -> change.apply(stored));
+        return stored == null ? forgetExchanges(clientId) : BrokerTask.start(server, () -> change.apply(stored));
     }
 }

@@ -76,8 +76,12 @@ final class SessionStamps {
         stamps().put(clientId, stamp);
     }
 
+    Iterable<String> clientIds() {
+        return stamps().keys();
+    }
+
     void keepOnly(Predicate<String> isPresent) {
-        for (String clientId : stamps().keys()) {
+        for (String clientId : clientIds()) {
             stamps().removeIf(clientId, isPresent.negate());
         }
     }

@@ -29,6 +29,7 @@ import io.twinlog.registry.Claimant;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     /** Set once its session is recorded, if that lasts or the device has brought receipts. */
     private volatile @Nullable Repeats repeats;
+
+    /** The digests that Artemis had kept without their session, by their numbers. */
+    private Map<Integer, Integer> leftOver = Map.of();
 
     /** The answers to repeats, until they can follow the CONNACK. */
     private @Nullable List<MqttMessage> earlyAnswers;
@@ -333,6 +337,8 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
             replaced = clientId;
             // The watch may have yet to bring the news.
             store.shelf.onMoved(clientId, claim.movedAt());
+        } else if (fate == Fate.CURRENT && claim.continuesHere() && !artemis.wouldResume(connect())) {
+            leftOver = LocalReceipts.openOn(store.server, clientId);
         }
         return then(prepareSession(fate), prepared -> artemis.awaiting(store.stamp(clientId, verdict.newStamp())));
     }
@@ -341,6 +347,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
     public CompletableFuture<?> recordSession(Connection own) {
         return then(store.recordClaim(clientId(), own.session(), artemis.aliases()), recorded -> {
             Receipts receipts = own.session().receipts();
+            leftOver.forEach(receipts::recover);
             boolean isRestored = own.session().isFromBeforeARestore();
             if (Connects.sessionGoesOn(connect())
                     || isRestored

@@ -265,6 +265,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     public void beforeSend(
             ServerSession session, Transaction transaction, Message message, boolean direct, boolean noAutoCreateQueue)
             throws ActiveMQException {
+        Store open = store;
+        if (open != null) {
+            open.retired.beforeSend(session, message);
+        }
         withQueues(queues -> queues.traffic.replacements.beforeSend(message.getAddressSimpleString()));
     }
 

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.MqttPropertyType;
@@ -38,6 +39,7 @@ import org.apache.activemq.artemis.core.server.ServerConsumer;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerConsumerPlugin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only an active broker acts, and only for a client that it has admitted. */
@@ -99,6 +101,34 @@ class StopsAndReturnsTest extends MovingDevice {
         assertThat(List.of(device.receive(), device.receive())).containsExactly("backlog", "new");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetiredQueueTakesTheBacklogThatAScaleDownBrings(boolean restarts) throws Exception {
+        useANewPair();
+        leaveABacklog(topic, List.of());
+        BareClient moved = connect(away, false);
+        assertThat(moved.subscribe(topic)).isTrue();
+        leave(moved);
+        awaitRetirement();
+        Queue live = away.server().locateQueue(id + "." + topic);
+        await(() -> away.server()
+                .getPostOffice()
+                .getAllBindings()
+                .anyMatch(peers -> peers.getAddress().equals(live.getAddress()) && isShut(peers.getFilter())));
+        publish(away, "backlog");
+        scaleDown(away, home);
+        if (restarts) {
+            home.server().stop();
+            home.server().start();
+        }
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        publish(home, "new");
+        assertThat(device.receive()).isEqualTo("backlog");
+        assertThat(device.receive()).isEqualTo("new");
+    }
+
     @Test
     void andItsSessionDoesNotReplaceTheLiveOne() throws Exception {
         useANewPair();
@@ -135,8 +165,12 @@ class StopsAndReturnsTest extends MovingDevice {
     }
 
     private void scaleDown() throws Exception {
-        home.server().getActiveMQServerControl().scaleDown("peer" + away.port());
-        await(() -> home.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
+        scaleDown(home, away);
+    }
+
+    private static void scaleDown(Artemis leaving, Artemis staying) throws Exception {
+        leaving.server().getActiveMQServerControl().scaleDown("peer" + staying.port());
+        await(() -> leaving.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
     }
 
     @Test
@@ -180,7 +214,7 @@ class StopsAndReturnsTest extends MovingDevice {
         publish(home, "after");
 
         assertThat(queues()).singleElement().satisfies(queue -> {
-            assertThat(queue.getFilter().getFilterString()).hasToString(selector);
+            assertThat(queue.getFilter().getFilterString().toString()).isEqualTo(selector);
             await(() -> queue.getMessageCount() == 2);
         });
     }
@@ -279,14 +313,7 @@ class StopsAndReturnsTest extends MovingDevice {
 
     @Test
     void aNumberEndsWithItsSession() throws Exception {
-        BareClient device = connect(home, false);
-        assertThat(device.subscribe(topic)).isTrue();
-        device.send(MqttMessageBuilders.unsubscribe()
-                .messageId(3)
-                .addTopicFilter(topic)
-                .build());
-        device.await(MqttMessageType.UNSUBACK);
-        device.send(ofQos2("first")).await(MqttMessageType.PUBREC);
+        leaveANumberOpenWithNoSubscription();
         home.server().stop();
         home.server().start();
         BareClient reader = fleet.device(home, "r" + id, "office");
@@ -295,6 +322,70 @@ class StopsAndReturnsTest extends MovingDevice {
         connect(home, false).send(ofQos2("second")).await(MqttMessageType.PUBREC);
         publish(home, "end");
         assertThat(reader.receive()).isEqualTo("second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void butItsRepeatIsStillKnown(boolean crashes, boolean moves) throws Exception {
+        leaveANumberOpenWithNoSubscription();
+        if (crashes) {
+            fleet.crash(home);
+            // A dead broker leaves none.
+            Steps erase = new Steps();
+            erase.update("fleet_sessions", with("client", id).and("receipts", ""));
+            fleet.db.run(erase);
+        } else {
+            home.server().stop();
+        }
+        home.server().start();
+        auditAtHome();
+
+        assertThat(firstAfterRepeating("first", moves ? away : home)).isEqualTo("end");
+    }
+
+    @Test
+    void thoughNotOnceItsDeviceHasReleasedItElsewhere() throws Exception {
+        leaveANumberOpenWithNoSubscription();
+        home.server().stop();
+        home.server().start();
+        BareClient device = connect(away, false);
+        device.send(new MqttMessage(
+                        new MqttFixedHeader(MqttMessageType.PUBREL, false, MqttQoS.AT_LEAST_ONCE, false, 0),
+                        MqttMessageIdVariableHeader.from(1)))
+                .await(MqttMessageType.PUBCOMP);
+        leave(device);
+
+        assertThat(firstAfterRepeating("first", home)).isEqualTo("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItEndsWhenItsDeviceConnectsElsewhere(boolean startsClean) throws Exception {
+        leaveANumberOpenWithNoSubscription();
+        home.server().stop();
+        home.server().start();
+        auditAtHome();
+
+        leave(startsClean ? fleet.device(away, id, "office") : connect(away, false));
+        await(() -> !StoredSession.hasExchanges(home.server(), id));
+    }
+
+    private void auditAtHome() throws Exception {
+        fleet.device(home, "a" + id, "office");
+        var client = MQTTStateManager.getInstance(home.server()).getConnectedClient("a" + id);
+        var unused = TwinlogPlugin.storeOf("fleet", client).orElseThrow().auditor.auditOnce();
+    }
+
+    /** Artemis does not load such a session at its next start. */
+    private void leaveANumberOpenWithNoSubscription() throws IOException {
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        device.send(MqttMessageBuilders.unsubscribe()
+                .messageId(3)
+                .addTopicFilter(topic)
+                .build());
+        device.await(MqttMessageType.UNSUBACK);
+        device.send(ofQos2("first")).await(MqttMessageType.PUBREC);
     }
 
     private MqttMessage ofQos2(String text) {

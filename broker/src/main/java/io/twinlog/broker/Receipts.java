@@ -127,6 +127,13 @@ public final class Receipts {
                         "expected a packet number, a colon and eight hexadecimal digits, found " + Failure.quote(item));
     }
 
+    /** Adds one of the device's last connection, which that could not leave. Call it before the CONNACK. */
+    public synchronized void recover(int number, int digest) {
+        if (digests.putIfAbsent(number, digest) == null) {
+            unclaimed.add(number);
+        }
+    }
+
     /** Takes those that an earlier connection has left. */
     synchronized void inherit(String text) {
         replaceWith(text);

@@ -103,6 +103,11 @@ public final class SessionClaim {
         return !row.isEmpty() || !unlisted.brokersBesides(broker.name()).isEmpty();
     }
 
+    /** Whether the request goes on with a session that is on record for this broker, which its device has not left since. */
+    public boolean continuesHere() {
+        return !request.cleanStart() && row.brokers().contains(broker.name()) && row.isHome(List.of(broker.name()));
+    }
+
     /**
      * @param stamp that of the session which this broker has stored. Null if it has no session, and empty if that has no stamp
      * @param sharing the other brokers that keep their sessions in the same store

@@ -581,6 +581,19 @@ class BrokerTest {
     }
 
     @Test
+    void aClientThatLeavesAfterItHasTakenItsIdHasClosedTheOwner() {
+        Broker home = broker("home");
+        Client owner = admit(home, "pump", "ada").join();
+        Connection leaving = broker("other").connect(new Request("pump", "ada", KEY, null), why -> {});
+        leaving.checked().thenCompose(checked -> leaving.takeId()).join();
+
+        leaving.release().join();
+
+        assertThat(owner.closed).succeedsWithin(PATIENCE).isEqualTo(Why.DISPLACED);
+        assertThat(home.owner("pump").join()).as("who has the ID").isEmpty();
+    }
+
+    @Test
     @KnownBug(journal = "a-client-that-fails-after-taking-its-id-has-displaced", failsWith = "who has the ID")
     void aClientThatIsRefusedAfterItHasTakenItsIdDisplacesNobody() {
         Broker home = broker("home");
