@@ -103,13 +103,15 @@ final class QueueGates {
 
     /** Artemis records no queue's maker if its security is off. */
     private boolean mayBeOfAPeer(@Nullable SimpleString maker) {
-        return maker == null || maker.toString().equals(server.getConfiguration().getClusterUser());
+        return maker == null
+                || maker.toString().equals(server.getConfiguration().getClusterUser());
     }
 
     /** A peer that scales down makes its queues here with their present filters. The copy gets the open one, and a gate. */
     void beforeCreate(QueueConfiguration queue) {
         if (isCopyOfAShutOne(queue)) {
-            queue.setFilterString(openFilterIn(queue.getFilterString().toString()).orElseThrow());
+            queue.setFilterString(
+                    openFilterIn(queue.getFilterString().toString()).orElseThrow());
             arriving.add(queue.getName());
         } else {
             arriving.remove(queue.getName());

@@ -373,7 +373,8 @@ class StopsAndReturnsTest extends MovingDevice {
     private void auditAtHome() throws Exception {
         fleet.device(home, "a" + id, "office");
         var client = MQTTStateManager.getInstance(home.server()).getConnectedClient("a" + id);
-        var unused = TwinlogPlugin.storeOf("fleet", client).orElseThrow().auditor.auditOnce();
+        var unused =
+                TwinlogPlugin.storeOf("fleet", client).orElseThrow().auditor.auditOnce();
     }
 
     /** Artemis does not load such a session at its next start. */
