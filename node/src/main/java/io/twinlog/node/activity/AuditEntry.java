@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -110,11 +109,11 @@ public record AuditEntry(
     public static List<AuditEntry> ofCommit(RedoRecord record, IntFunction<@Nullable Table> tables) {
         Version version = record.commit().version();
         List<AuditEntry> entries = new ArrayList<>();
-        rowOf(TableRef.AUDIT_TRAIL, record).ifPresent(row -> entries.addAll(ofNotes(version, row)));
-        Optional<byte[]> copied = rowOf(TableRef.COPIED, record);
+        TableRows.rowOf(TableRef.AUDIT_TRAIL, record).ifPresent(row -> entries.addAll(ofNotes(version, row)));
+        Optional<byte[]> copied = TableRows.rowOf(TableRef.COPIED, record);
         if (copied.isEmpty()) {
             // A first copy, or a link of release 0.8, does not say whose rows these are.
-            boolean isCopy = rowOf(TableRef.SITE, record).isPresent();
+            boolean isCopy = TableRows.rowOf(TableRef.SITE, record).isPresent();
             ofRows(version, CommitSummary.of(record), isCopy, !entries.isEmpty(), tables)
                     .ifPresent(entries::add);
             return entries;
@@ -128,15 +127,6 @@ public record AuditEntry(
         }
         entries.sort(Comparator.comparing(entry -> entry.origin == null ? Version.ZERO : Version.parse(entry.origin)));
         return entries;
-    }
-
-    /** For a table of which a commit writes one row at most. */
-    private static Optional<byte[]> rowOf(TableRef table, RedoRecord record) {
-        List<byte[]> rows = new ArrayList<>();
-        TableRows.allOf(record).stream()
-                .filter(part -> part.tableId() == table.id())
-                .forEach(part -> part.forEach((_, row) -> rows.add(Objects.requireNonNull(row))));
-        return rows.stream().findFirst();
     }
 
     private static Optional<AuditEntry> ofRows(

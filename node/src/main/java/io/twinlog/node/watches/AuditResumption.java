@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Goes on after a version of the other site. This one has that site's entries under later versions of its own, so it passes over
@@ -20,6 +21,8 @@ public final class AuditResumption {
     private final List<AuditEntry> kept = new ArrayList<>();
     private final CompletableFuture<Page> done = new CompletableFuture<>();
     private boolean isPast;
+    /** The page to give, unless a later entry turns out to be one that the reader has had. */
+    private @Nullable Page full;
 
     private AuditResumption(Version seen, Function<Query, CompletableFuture<Page>> pages) {
         this.seen = seen;
@@ -43,10 +46,12 @@ public final class AuditResumption {
                     page.entries().forEach(this::take);
                     boolean isAmongCopies =
                             Generations.isStandby(Version.parse(page.next()).epoch());
-                    if (page.more() && isAmongCopies && !isPast && kept.size() < query.limit()) {
+                    Page answer = full != null ? full : new Page(kept, page.next(), page.more(), page.commitsAfter());
+                    if (page.more() && isAmongCopies && !isPast) {
+                        full = kept.size() < query.limit() ? null : answer;
                         goOn(query.continued(page));
                     } else {
-                        done.complete(new Page(kept, page.next(), page.more(), page.commitsAfter()));
+                        done.complete(answer);
                     }
                 })
                 .exceptionally(error -> {
@@ -59,9 +64,12 @@ public final class AuditResumption {
         String origin = entry.origin();
         if (origin != null && !isPast && Version.parse(origin).compareTo(seen) <= 0) {
             kept.clear();
+            full = null;
         } else {
             isPast |= origin != null;
-            kept.add(entry);
+            if (full == null) {
+                kept.add(entry);
+            }
         }
     }
 }

@@ -7,14 +7,12 @@ import io.twinlog.server.backup.Timeline.Place;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.CommitSummary;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -65,7 +63,10 @@ final class CopiedPoints {
                     break;
                 }
                 SiteProgress progress = progressIn(next).orElse(had);
-                if (isPast(progress.position())) {
+                if (isPast(progress.position().version(), progress.position().timeMillis())) {
+                    if (!had.isNone() && hasOnlyLaterRows(next)) {
+                        return reached;
+                    }
                     throw between(reached, next, progress);
                 }
                 reached = progress.isNone() ? reached : cursor.position();
@@ -82,33 +83,39 @@ final class CopiedPoints {
         }
     }
 
-    /** A primary that is reset may have been replaced meanwhile, unless it then commits for a caller. */
+    /** A primary may have been replaced unawares, unless it then commits for a caller. Its own work and its fence show nothing. */
     private static boolean showsOwnTurn(Version own, RedoRecord next) {
         long epoch = next.commit().version().epoch();
         return !Generations.isStandby(epoch)
-                && (epoch == own.epoch()
-                        || Generations.of(epoch) > Generations.of(own.epoch())
+                && (Generations.of(epoch) > Generations.of(own.epoch())
                         || !(next.credential().equals(FairQueue.OWN_WORK) || writesNoTable(next)));
     }
 
     private static boolean writesNoTable(RedoRecord record) {
-        return record.commit().schemaChange() == null
-                && record.commit().parts().stream().allMatch(part -> part.tableId() < Schema.FIRST_TABLE_ID);
+        return record.commit().schemaChange() == null && writesNoRows(record);
     }
 
+    private static boolean writesNoRows(RedoRecord record) {
+        return record.commit().parts().stream().allMatch(part -> part.tableId() < Schema.FIRST_TABLE_ID);
+    }
+
+    /** In any other phase the tables are of no point of the primary's. */
     private static Optional<SiteProgress> progressIn(RedoRecord record) {
-        List<SiteRecord> written = new ArrayList<>();
-        TableRows.allOf(record).stream()
-                .filter(rows -> rows.tableId() == TableRef.SITE.id())
-                .forEach(rows -> rows.forEach((_, row) -> written.add(SiteRecord.decode(Objects.requireNonNull(row)))));
-        return written.stream()
-                .filter(site -> site.phase() == SiteRecord.Phase.FOLLOWING)
-                .map(SiteRecord::progress)
-                .findFirst();
+        return TableRows.rowOf(TableRef.SITE, record)
+                .map(SiteRecord::decode)
+                .map(site -> site.phase() == SiteRecord.Phase.FOLLOWING ? site.progress() : SiteProgress.NONE);
     }
 
-    private boolean isPast(ChangePosition primarys) {
-        return primarys.version().compareTo(point.version()) > 0 || primarys.timeMillis() > point.millis();
+    /** For a step that ends past the point. An edit of the schema is always a step's last commit. */
+    private boolean hasOnlyLaterRows(RedoRecord step) {
+        return TableRows.rowOf(TableRef.COPIED, step)
+                .map(row -> CommitSummary.allIn(row).getFirst())
+                .map(first -> isPast(first.version(), first.timeMillis()))
+                .orElseGet(() -> writesNoRows(step));
+    }
+
+    private boolean isPast(Version primarys, long timeMillis) {
+        return primarys.compareTo(point.version()) > 0 || timeMillis > point.millis();
     }
 
     private boolean hasAll(SiteProgress progress) {

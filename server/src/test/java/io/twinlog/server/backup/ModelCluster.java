@@ -18,6 +18,7 @@ import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.CallId;
 import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.CommitSummary;
 import io.twinlog.transactions.state.CommitTime;
 import io.twinlog.transactions.state.DiskCommand;
 import io.twinlog.transactions.state.DiskState;
@@ -123,12 +124,33 @@ final class ModelCluster {
         return commit(change, writes);
     }
 
-    /** As a link's step does, it writes the site's record. */
     Version follow(SiteProgress progress) {
-        SiteRecord record = SiteRecord.inEffect(null, ID, 0).turning(SiteRecord.Phase.FOLLOWING, 0, progress);
+        return follow(progress, null);
+    }
+
+    /** As a link's step does, it writes a row and the site's record. A link of release 0.8 adds no summary. */
+    Version follow(SiteProgress progress, @Nullable CommitSummary summary) {
+        ByteSink writes = siteRecord(SiteRecord.Phase.FOLLOWING, progress);
+        byte[] row = new ByteSink().writeLong(lastId).toByteArray();
+        Writes.append(writes, TableRef.of(stored().schema().tables().getFirst()), row, row, null);
+        if (summary != null) {
+            ByteSink copied = new ByteSink();
+            summary.write(copied);
+            Writes.append(writes, TableRef.COPIED, SiteRecord.key(), copied.toByteArray(), null);
+        }
+        return commit(null, writes);
+    }
+
+    /** Writes only the site's record. */
+    Version turn(SiteRecord.Phase phase, SiteProgress progress) {
+        return commit(null, siteRecord(phase, progress));
+    }
+
+    private static ByteSink siteRecord(SiteRecord.Phase phase, SiteProgress progress) {
+        SiteRecord record = SiteRecord.inEffect(null, ID, 0).turning(phase, 0, progress);
         ByteSink writes = new ByteSink();
         Writes.append(writes, TableRef.SITE, SiteRecord.key(), record.encode(), null);
-        return commit(null, writes);
+        return writes;
     }
 
     void resetTo(long epoch) {

@@ -1,5 +1,9 @@
 package io.twinlog.transactions.site;
 
+import io.twinlog.transactions.state.TableRef;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.ArrayList;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.transactions.state.RedoRecord;
@@ -31,5 +35,14 @@ public record TableRows(int tableId, byte[] rows) {
 
     static TableRows read(ByteSource in) {
         return new TableRows(in.readVarInt(), in.readBytes());
+    }
+
+    /** For a table of which a commit writes one row at most. */
+    public static Optional<byte[]> rowOf(TableRef table, RedoRecord record) {
+        List<byte[]> rows = new ArrayList<>();
+        allOf(record).stream()
+                .filter(part -> part.tableId() == table.id())
+                .forEach(part -> part.forEach((_, row) -> rows.add(Objects.requireNonNull(row))));
+        return rows.stream().findFirst();
     }
 }
