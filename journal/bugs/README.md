@@ -489,6 +489,7 @@ A bug that touches several parts stands under one of them.
 | [A restarted old site took writes](a-restarted-old-site-took-writes.md) | Fixed |
 | [A restarted standby could not list its tables over HTTP](a-standby-could-not-list-its-tables.md) | Fixed |
 | [A restore lacked the other site's commits](a-restore-lacked-the-other-sites-commits.md) | Fixed |
+| [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A revocation did not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Fixed |
 | [A revocation names seats of the standby that have obeyed](a-revocation-names-standby-seats-that-obeyed.md) | Fixed |
 | [A site that was forced back outranked its standby's promotion](a-forced-return-outranked-its-standby.md) | Fixed |
@@ -508,6 +509,9 @@ A bug that touches several parts stands under one of them.
 | [Read replicas in a job of their own paged for ever](a-job-of-replicas-pages-for-ever.md) | Fixed |
 | [Rows expired early after a switch](rows-expired-early-after-a-switch.md) | Fixed |
 | [The audit trail was wrong after a switch](the-trail-was-wrong-after-a-switch.md) | Fixed |
+| [Small pages repeated the trail after a switch](small-pages-repeated-the-trail.md) | Fixed |
+| [A lagging standby repeats entries of the trail](a-lagging-standby-repeats-entries.md) | Open |
+| [A standby keeps the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Open |
 | [The largest commits stopped the standby](the-largest-commits-stopped-the-standby.md) | Fixed |
 | [The link left a replaced primary unfenced](a-replaced-primary-was-not-fenced.md) | Fixed |
 
