@@ -39,12 +39,14 @@ class AuditResumptionTest {
                 .filter(entry -> Version.parse(entry.version()).compareTo(query.after()) > 0)
                 .toList();
         List<AuditEntry> entries = rest.stream().limit(query.limit()).toList();
-        String next = entries.isEmpty() ? query.after().toString() : entries.getLast().version();
+        String next =
+                entries.isEmpty() ? query.after().toString() : entries.getLast().version();
         return CompletableFuture.completedFuture(new Page(entries, next, entries.size() < rest.size(), "0.0"));
     }
 
     private Page read(Version after, int limit) {
-        return AuditResumption.read(new Query(after, 0, false, "", "", limit), this::page).join();
+        return AuditResumption.read(new Query(after, 0, false, "", "", limit), this::page)
+                .join();
     }
 
     private List<AuditEntry> readAll(Version after, int limit) {

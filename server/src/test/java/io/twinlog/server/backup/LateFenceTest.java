@@ -70,7 +70,8 @@ class LateFenceTest {
             writer.restartAt(full.position().settled());
             writer.append(cluster.pageAfter(full.position().settled()), cluster.wallMillis());
         }
-        RestorePoint point = RestorePoint.parse(Instant.ofEpochMilli(pointMillis).toString());
+        RestorePoint point =
+                RestorePoint.parse(Instant.ofEpochMilli(pointMillis).toString());
         List<Long> commits = new ArrayList<>();
         RestorePlan.of(folder, List.of(full), point).forEachCommit(record -> commits.add(ModelCluster.idOf(record)));
         return commits;

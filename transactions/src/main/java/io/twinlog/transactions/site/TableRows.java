@@ -1,13 +1,13 @@
 package io.twinlog.transactions.site;
 
-import io.twinlog.transactions.state.TableRef;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.ArrayList;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.TableRef;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
