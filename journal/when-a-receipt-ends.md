@@ -16,7 +16,7 @@ These were weighed on paper. Only the last was built.
 | Pass it on only once | A device whose link breaks twice would have its message doubled |
 | **Keep it for the connection, and pass it on unless the device has gone on** | Within a connection it is always safe, since a new message's first try comes before its repeat and replaces it. TCP's order then shows that the device had three seconds to repeat, and sent something else |
 
-The three seconds begin again at each repeat, since some clients send theirs one by one and wait for each answer. They were chosen, not measured. [What is left](bugs/a-forgotten-receipt-lasts-three-seconds.md) cannot be decided from the packets.
+The three seconds begin again at each repeat, since some clients send theirs one by one and wait for each answer. At first only a packet with DUP counted, which [doubled the messages of a client that sets none](bugs/slow-repeats-without-dup-are-doubled.md). The seconds were chosen, not measured. [What is left](bugs/a-forgotten-receipt-lasts-three-seconds.md) cannot be decided from the packets.
 
 The adapter has its own copy of this test, since only it sees Aedes's packets. It also applies it to the store's numbers when Aedes has said that there is no session, and on Redis lists those itself, since a killed broker hands none back.
 

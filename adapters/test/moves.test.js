@@ -13,6 +13,8 @@ import { RawDevice } from "./raw-device.js";
 
 const require = createRequire(import.meta.url);
 
+const fail = () => Promise.reject(new Error("the store has failed"));
+
 describe("A device that moves between brokers", { timeout: 900_000 }, () => {
   const site = new Site();
   /** @type {(() => unknown)[]} */
@@ -435,7 +437,8 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
       if (isPublished) {
         await first.publish(id, "once");
       } else {
-        const stuck = t.mock.method(brokers.redis.persistence, "subscriptionsByTopic", () => new Promise(() => {}));
+        // This leaves Redis as a death would.
+        const stuck = t.mock.method(brokers.redis.persistence, "outgoingEnqueueCombi", fail);
         first.send({ cmd: "publish", topic: id, payload: "once", qos: 2, messageId: 1 });
         await until(() => stuck.mock.callCount() > 0);
         stuck.mock.restore();
@@ -492,6 +495,76 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     await (await RawDevice.connect(brokers.memory.port, "unmarked")).publish("unmarked", "once");
     await (await RawDevice.connect(brokers.memory.port, "unmarked")).publish("unmarked", "once");
     assert.deepEqual(await heard(), ["once"]);
+  });
+
+  for (const name of ["memory", "redis", "artemis"]) {
+    test(`has messages delivered once on ${name} that it repeats slowly, one by one and without DUP`, async () => {
+      const id = `one-by-one-${name}`;
+      const heard = await listen(id, name);
+      const first = await RawDevice.connect(brokers[name].port, id);
+      for (const number of [1, 2, 3]) await first.publish(id, `${number}`, false, number);
+      const second = await RawDevice.connect(brokers[name].port, id);
+      await sleep(3100);
+      await second.publish(id, "1");
+      await sleep(3100);
+      await second.release();
+      await second.publish(id, "2", false, 2);
+      await (await RawDevice.connect(brokers[name].port, id)).publish(id, "3", false, 3);
+      assert.deepEqual(await heard(), ["1", "2", "3"]);
+    });
+  }
+
+  test("has a message delivered once that it repeats without DUP after going on", { todo: "a known bug" }, async () => {
+    const heard = await listen("belated", "memory");
+    await (await RawDevice.connect(brokers.memory.port, "belated")).publish("belated", "once");
+    const second = await RawDevice.connect(brokers.memory.port, "belated");
+    await goOn(second);
+    await second.publish("belated", "once");
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("is heard once, though its broker was stopped with the message half published", async (t) => {
+    await startAedes("halted");
+    const { halted } = brokers;
+    const heard = await listen("halved", "other");
+    let emitted = 0;
+    halted.on("publish", (/** @type {any} */ { topic }) => topic === "halved" && emitted++);
+    const first = await RawDevice.connect(halted.port, "halved");
+    // It ends with the close, or long after a stop that does not wait for it would have.
+    const slow = t.mock.method(halted.persistence, "outgoingEnqueueCombi", () =>
+      Promise.race([once(halted, "closed"), sleep(3000)]),
+    );
+    first.send({ cmd: "publish", topic: "halved", payload: "once", qos: 2, messageId: 1 });
+    await until(() => slow.mock.callCount() > 0);
+    await promisify(halted.close.bind(halted))();
+    await halted.agent.stop();
+    await (await RawDevice.connect(brokers.other.port, "halved")).publish("halved", "once", true);
+    await site.twinlog("sessions forget halted");
+    assert.deepEqual([emitted, await heard()], [1, []]);
+  });
+
+  test("is heard elsewhere, though its store failed halfway through the message", async (t) => {
+    const heard = await listen("failed", "other");
+    const { memory } = brokers;
+    const first = await RawDevice.connect(memory.port, "failed");
+    const failing = t.mock.method(memory.persistence, "outgoingEnqueueCombi", fail);
+    first.send({ cmd: "publish", topic: "failed", payload: "once", qos: 2, messageId: 1 });
+    await until(() => failing.mock.callCount() > 0);
+    failing.mock.restore();
+    await (await RawDevice.connect(brokers.other.port, "failed")).publish("failed", "once", true);
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("moves though a subscriber never takes its message", async () => {
+    const heard = await listen("clogged", "other");
+    const { memory } = brokers;
+    const first = await RawDevice.connect(memory.port, "clogged");
+    let isOffered = false;
+    await promisify(memory.subscribe.bind(memory))("clogged", () => (isOffered = true));
+    first.send({ cmd: "publish", topic: "clogged", payload: "once", qos: 2, messageId: 1 });
+    await until(() => isOffered);
+    await (await RawDevice.connect(brokers.other.port, "clogged")).publish("clogged", "once", true);
+    assert.deepEqual(await heard(), []);
   });
 
   test("is heard though a restore has undone the clean start that ended its numbers", async (t) => {

@@ -48,13 +48,13 @@ export class RawDevice {
     return this.next(answer);
   }
 
-  /** Sends a message of QoS 2 with the number 1. @type {(topic: string, payload: string, dup?: boolean) => Promise<unknown>} */
-  publish(topic, payload, dup = false) {
-    return this.ask({ cmd: "publish", topic, payload, qos: 2, messageId: 1, dup }, "pubrec");
+  /** Sends a message of QoS 2. @type {(topic: string, payload: string, dup?: boolean, messageId?: number) => Promise<unknown>} */
+  publish(topic, payload, dup = false, messageId = 1) {
+    return this.ask({ cmd: "publish", topic, payload, qos: 2, messageId, dup }, "pubrec");
   }
 
-  release() {
-    return this.ask({ cmd: "pubrel", messageId: 1 }, "pubcomp");
+  release(messageId = 1) {
+    return this.ask({ cmd: "pubrel", messageId }, "pubcomp");
   }
 
   /** @param {string} topic */

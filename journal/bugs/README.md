@@ -657,6 +657,7 @@ A bug that touches several parts stands under one of them.
 | [A message of QoS 2 arrives twice if its broker dies](a-dead-broker-leaves-no-receipts.md) | Open |
 | [A receipt that a device has forgotten lasts until it has gone on for three seconds](a-forgotten-receipt-lasts-three-seconds.md) | Open |
 | [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
+| [A repeat without DUP is doubled once its device has gone on](a-late-repeat-without-dup-is-doubled.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [After a restore, a session that release 0.6 had ended can be resumed](a-restored-mark-of-0-6-ends-nothing.md) | Open |
 | [After `sessions stop-waiting`, a stranger can take the ID of a session that is not on record](an-unlisted-session-loses-its-id-once-the-wait-is-ended.md) | Open |
@@ -699,12 +700,14 @@ A bug that touches several parts stands under one of them.
 | [A mark ended a later session that no adapter had seen](a-mark-ends-a-session-that-no-adapter-saw.md) | Fixed |
 | [A mark ended a later session, and a restore revived an ended one](a-mark-ends-a-later-session.md) | Fixed |
 | [A message of QoS 2 arrived twice though its first broker was alive, or was stopped in order](a-slow-or-stopped-broker-doubles-qos-2.md) | Fixed |
+| [A stopped Aedes left receipts of messages that it had not published](aedes-leaves-the-receipt-of-an-unpublished-message.md) | Fixed |
 | [A message of QoS 2 that was repeated after a move arrived twice](qos-2-is-repeated-at-another-broker.md) | Fixed |
 | [A message of QoS 2 was delivered twice](a-message-of-qos-2-is-delivered-twice.md) | Fixed |
 | [A message of QoS 2 was dropped though no session was left to repeat it](qos-2-is-dropped-with-no-session-to-repeat-it.md) | Fixed |
 | [A name with half a character failed the logins that were read with it](a-bad-name-fails-other-logins.md) | Fixed |
 | [A receipt that had been released dropped a new message of QoS 2](released-receipts-drop-a-new-message.md) | Fixed |
 | [A receipt that had been released or forgotten dropped a new message of QoS 2](a-receipt-outlives-its-message.md) | Fixed |
+| [A device that repeated slowly and without DUP had its messages of QoS 2 doubled](slow-repeats-without-dup-are-doubled.md) | Fixed |
 | [A refused user with a pattern locked a session's owner out](a-refused-entitled-user-locks-the-owner-out.md) | Fixed |
 | [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
 | [A replaced user's password had the later user's roles for a moment](an-old-password-has-a-later-users-roles.md) | Fixed |

@@ -1,5 +1,6 @@
 import { createHash } from "node:crypto";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { Publications } from "./publications.js";
 import { connectionOf, numbersOf } from "./redis-connection.js";
 
 /**
@@ -13,11 +14,12 @@ import { connectionOf, numbersOf } from "./redis-connection.js";
  * @property {string} origin names the cluster's tables, and changes with a restore
  * @property {Set<Promise<unknown>>} hooks those that its messages are waiting for
  * @property {Set<Promise<unknown>>} calls those of the store that its messages are waiting for
+ * @property {Set<Promise<unknown>>} deliveries those of its messages that are on their way to connected subscribers
  * @property {boolean} isClosed whether it is too late for a hook to let a message through
  */
 
-/** A hook that hangs must not keep a client ID taken. */
-const HOOK_PATIENCE_MS = 2000;
+/** A hook that hangs, or a subscriber that does not read, must not keep a client ID taken. */
+const PATIENCE_MS = 2000;
 
 /** As in the Java class Receipts, which gives the reason. */
 const REPEATS_WITHIN_MS = 3000;
@@ -88,14 +90,18 @@ export class CarriedReceipts {
       list("sadd", client, packet);
       return this.#accept(book, packet, save(client, packet, book, !!redis));
     };
+    const publications = new Publications(broker);
     const publish = /** @type {(...words: any[]) => void} */ (broker.publish.bind(broker));
     broker.publish = (/** @type {any[]} */ ...words) => {
       const [packet, client, done] = words;
-      const book = redis && this.#digests.has(packet) && this.#books.get(client);
+      const book = this.#digests.has(packet) && this.#books.get(client);
       if (!book) return publish(...words);
+      const { queued, ended, onDone } = publications.follow(packet, () => book.digests.delete(packet.messageId));
+      track(book.calls, queued);
+      track(book.deliveries, ended);
       publish(packet, client, (/** @type {Error | undefined} */ error) => {
-        if (error) book.digests.delete(packet.messageId);
-        else if (!client.closed && book.digests.has(packet.messageId))
+        onDone(error);
+        if (redis && !client.closed && book.digests.has(packet.messageId))
           save(client, packet, book, false).catch(() => {});
         done(error);
       });
@@ -123,6 +129,7 @@ export class CarriedReceipts {
       origin,
       hooks: new Set(),
       calls: new Set(),
+      deliveries: new Set(),
       isClosed: false,
     });
   }
@@ -154,10 +161,10 @@ export class CarriedReceipts {
   async handBack(client) {
     const book = this.#books.get(client);
     if (!book) return undefined;
-    if (book.hooks.size > 0)
-      await Promise.race([finish(book.hooks), sleep(HOOK_PATIENCE_MS, undefined, { ref: false })]);
+    if (book.hooks.size > 0) await finishOrGiveUp(book.hooks);
     book.isClosed = true;
     await finish(book.calls);
+    if (book.deliveries.size > 0) await finishOrGiveUp(book.deliveries);
     if (book.hasMovedOn) book.unclaimed.forEach((number) => book.digests.delete(number));
     return [...book.digests].map(([number, digest]) => `${number}:${digest}`).join(",");
   }
@@ -174,9 +181,19 @@ export class CarriedReceipts {
   #watchForRepeats(client, book) {
     let repeatedAt = performance.now();
     let mustClear = !!book.used;
+    /** The inherited numbers that the device has sent again, and has yet to release. @type {Set<number | undefined>} */
+    const repeated = new Set();
+    /** Some clients set no DUP. @param {Packet} packet */
+    const isRepeat = (packet) => {
+      const { cmd, dup, qos, messageId } = packet;
+      if (cmd === "pubrel") return repeated.delete(messageId) || book.unclaimed.has(messageId);
+      if (qos !== 2 || !book.unclaimed.has(messageId) || book.digests.get(messageId) !== digestOf(packet)) return dup;
+      if (dup || !book.hasMovedOn) repeated.add(messageId);
+      return repeated.has(messageId);
+    };
     // Aedes has yet to ask the store about the packet, so its number is still unclaimed.
-    /** @type {any} */ (client)._parser.prependListener("packet", (/** @type {Packet} */ { cmd, dup, messageId }) => {
-      if (cmd === "publish" ? dup : cmd === "pubrel" && book.unclaimed.has(messageId)) repeatedAt = performance.now();
+    /** @type {any} */ (client)._parser.prependListener("packet", (/** @type {Packet} */ packet) => {
+      if (isRepeat(packet)) repeatedAt = performance.now();
       book.hasMovedOn = performance.now() - repeatedAt >= REPEATS_WITHIN_MS;
       if (!book.hasMovedOn || !mustClear) return;
       mustClear = false;
@@ -235,3 +252,6 @@ async function finish(steps) {
     await nextTurn();
   }
 }
+
+/** @type {(steps: Set<Promise<unknown>>) => Promise<void>} */
+const finishOrGiveUp = (steps) => Promise.race([finish(steps), sleep(PATIENCE_MS, undefined, { ref: false })]);

@@ -43,8 +43,14 @@ public final class Receipts {
     /** The inherited ones that the device has yet to send again. */
     private final Set<Integer> unclaimed = new HashSet<>();
 
+    /** The inherited ones that it has sent again, and has yet to release. */
+    private final Set<Integer> repeated = new HashSet<>();
+
     private Duration repeatedAt = Duration.ZERO;
-    private boolean hasMovedOn;
+    private Duration lastPacketAt = Duration.ZERO;
+
+    /** Before its last packet. */
+    private boolean hadMovedOn;
 
     /** The first four bytes of the SHA-256 of the topic, a zero byte and the payload. It leaves the buffer's position alone. */
     public static int digest(String topic, ByteBuffer payload) {
@@ -61,7 +67,13 @@ public final class Receipts {
 
     /** Whether to acknowledge a PUBLISH of QoS 2, and publish nothing. */
     public synchronized boolean isRepeat(int number, boolean dup, int digest) {
-        boolean isRepeat = dup && Integer.valueOf(digest).equals(digests.get(number));
+        boolean isEqual = Integer.valueOf(digest).equals(digests.get(number));
+        // Some clients set no DUP. Their message may be a new one, but it does not show that they have gone on.
+        if (isEqual && unclaimed.contains(number) && (dup || !hadMovedOn)) {
+            repeated.add(number);
+            repeatedAt = lastPacketAt;
+        }
+        boolean isRepeat = dup && isEqual;
         if (isRepeat) {
             unclaimed.remove(number);
         }
@@ -75,10 +87,15 @@ public final class Receipts {
      * @param released its number if it is a PUBREL, and otherwise 0
      */
     public synchronized void notePacket(Duration sinceConnack, boolean dup, int released) {
-        if (dup || unclaimed.contains(released)) {
+        hadMovedOn = hasMovedOn();
+        lastPacketAt = sinceConnack;
+        if (dup || repeated.remove(released) || unclaimed.contains(released)) {
             repeatedAt = sinceConnack;
         }
-        hasMovedOn = sinceConnack.minus(repeatedAt).compareTo(REPEATS_WITHIN) >= 0;
+    }
+
+    private boolean hasMovedOn() {
+        return lastPacketAt.minus(repeatedAt).compareTo(REPEATS_WITHIN) >= 0;
     }
 
     /** Call it only once the broker has the message, since its repeat is then dropped. */
@@ -95,7 +112,7 @@ public final class Receipts {
     /** {@code NUMBER:DIGEST} for each that the device may still repeat, with commas between. A digest has eight hexadecimal digits. */
     public synchronized String text() {
         return digests.entrySet().stream()
-                .filter(each -> !hasMovedOn || !unclaimed.contains(each.getKey()))
+                .filter(each -> !hasMovedOn() || !unclaimed.contains(each.getKey()))
                 .map(each -> each.getKey() + ":" + HexFormat.of().toHexDigits(each.getValue()))
                 .collect(Collectors.joining(","));
     }

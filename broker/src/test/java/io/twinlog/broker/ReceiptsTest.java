@@ -32,6 +32,25 @@ class ReceiptsTest {
     }
 
     @Test
+    void aDeviceThatRepeatsOneByOneWithoutTheFlagHasNotGoneOn() {
+        Receipts receipts = new Receipts();
+        receipts.inherit("1:0000000a,2:0000000b,3:0000000c,4:0000000d");
+        receipts.notePacket(Duration.ofSeconds(4), false, 0);
+        assertThat(receipts.isRepeat(1, false, 10)).isFalse();
+        receipts.accepted(1, 10);
+        receipts.notePacket(Duration.ofSeconds(8), false, 1);
+        receipts.released(1);
+        assertThat(receipts.text()).isEqualTo("2:0000000b,3:0000000c,4:0000000d");
+
+        receipts.notePacket(Duration.ofSeconds(12), false, 0);
+        assertThat(receipts.isRepeat(2, false, 99)).isFalse();
+        assertThat(receipts.text()).as("after another message").isEmpty();
+        receipts.notePacket(Duration.ofSeconds(13), false, 0);
+        assertThat(receipts.isRepeat(3, false, 12)).isFalse();
+        assertThat(receipts.text()).as("once it has gone on").isEmpty();
+    }
+
+    @Test
     void onlyTheSameMessageWithItsFlagIsARepeat() {
         int digest = Receipts.digest("a/b", ByteBuffer.wrap("on".getBytes(UTF_8)));
         Receipts receipts = new Receipts();
