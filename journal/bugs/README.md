@@ -658,6 +658,8 @@ A bug that touches several parts stands under one of them.
 | [A receipt that a device has forgotten lasts until it has gone on for three seconds](a-forgotten-receipt-lasts-three-seconds.md) | Open |
 | [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
 | [A repeat without DUP is doubled once its device has gone on](a-late-repeat-without-dup-is-doubled.md) | Open |
+| [Aedes's store in memory delivers a finished message of QoS 2 again](aedes-in-memory-repeats-a-finished-message.md) | Open |
+| [Without RabbitMQ's statistics, a ban leaves its device connected](a-ban-needs-rabbitmqs-statistics.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [After a restore, a session that release 0.6 had ended can be resumed](a-restored-mark-of-0-6-ends-nothing.md) | Open |
 | [After `sessions stop-waiting`, a stranger can take the ID of a session that is not on record](an-unlisted-session-loses-its-id-once-the-wait-is-ended.md) | Open |
