@@ -479,6 +479,7 @@ A bug that touches several parts stands under one of them.
 | [A large commit stalls on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Open |
 | [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
 | [An unmarked copy restores below a switch](an-unmarked-copy-restores-below-a-switch.md) | Open |
+| [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
 | [A forced promotion passed beside a distant primary](a-forced-promotion-passed-beside-a-distant-primary.md) | Fixed |
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
@@ -487,6 +488,10 @@ A bug that touches several parts stands under one of them.
 | [A primary that was rebuilt before the promotion ended watches](a-rebuilt-primary-ended-watches.md) | Fixed |
 | [A refused start marks the backups](a-refused-start-marks-backups.md) | Fixed |
 | [A restarted old site took writes](a-restarted-old-site-took-writes.md) | Fixed |
+| [A waiting primary's replica served old rows as current](a-waiting-primarys-replica-served-old-rows.md) | Fixed |
+| [A standby that was taken back could be promoted below its primary](a-standby-that-was-taken-back-could-be-promoted-below.md) | Fixed |
+| [A planned switch hid an era's gap](a-switch-hid-an-eras-gap.md) | Fixed |
+| [A revoked token's watch waited for the standby](a-revoked-watch-waited-for-the-standby.md) | Fixed |
 | [A restarted standby could not list its tables over HTTP](a-standby-could-not-list-its-tables.md) | Fixed |
 | [A restore lacked the other site's commits](a-restore-lacked-the-other-sites-commits.md) | Fixed |
 | [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |

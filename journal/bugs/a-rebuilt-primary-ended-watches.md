@@ -6,8 +6,6 @@
 
 **Cause.** A refusal by all seats was final, whatever the other site said.
 
-**Fix.** A client that knows another site takes an empty cluster for an outage. No refusal is final while the other site still welcomes it.
-
-**Cost.** A token that is revoked at the primary fails as `unavailable` until the standby has the revocation.
+**Fix.** A client that knows another site takes an empty cluster for an outage. No refusal [by another cluster](a-revoked-watch-waited-for-the-standby.md) is final while the other site still welcomes it.
 
 **Test.** `SiteAnswersTest`.

@@ -1,13 +1,17 @@
 package io.twinlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.cli.operate.Fixtures;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
+import io.twinlog.client.WatchEvent;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.server.admin.SiteNodes;
@@ -23,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -216,6 +221,62 @@ class SitePairingTest {
         west.cluster.kill();
         run(0, "standby forget" + east.options());
         run(0, "credentials revoke app" + east.options());
+    }
+
+    /** The client has both sites' addresses and a token that both know. No link runs. */
+    private Twinlog pairWithClient(Place east, Place west) throws Exception {
+        Path token = folder.resolve("app.token");
+        run(0, "table create users --storage disk --key id:string" + east.options());
+        run(0, "credentials add app read:users --to " + token + east.options());
+        run(0, "standby start --no-old-backups" + west.options() + east.asOther());
+        whileLinked(east, west, () -> {});
+        while (exitCodeOf("count users --stale --token-file " + token + " --connect " + west.address()) != 0) {
+            Thread.sleep(20);
+        }
+        return east.cluster
+                .client(List.of(east.address(), west.address()))
+                .tokenFile(token)
+                .timeout(Duration.ofSeconds(60))
+                .connect();
+    }
+
+    @Test
+    void aRevocationEndsAWatchAlthoughTheStandbyStillTakesTheToken() throws Exception {
+        Place east = secured("east");
+        try (Twinlog db = pairWithClient(east, secured("west"))) {
+            CompletableFuture<WatchEvent> end = new CompletableFuture<>();
+            db.watchAsync("users", List.of(), null, event -> {
+                        if (event instanceof WatchEvent.Ended) {
+                            end.complete(event);
+                        }
+                    })
+                    .join();
+
+            run(1, "credentials revoke app" + east.options());
+
+            assertThat(end).succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
+    void aRebuiltPrimaryThatKnowsNoTokenIsAnOutage() throws Exception {
+        Place east = secured("east");
+        try (Twinlog db = pairWithClient(east, secured("west"))) {
+            db.watchAsync("users", List.of(), null, _ -> {}).join();
+            east.cluster.kill();
+            east.cluster.wipe();
+            east.cluster.start();
+            east.cluster.awaitReady();
+
+            Twinlog brief = db.withTimeout(Duration.ofSeconds(2));
+            TwinlogException failure;
+            do {
+                failure = catchThrowableOfType(
+                        TwinlogException.class, () -> brief.tables().drop("users"));
+            } while (!String.valueOf(failure.getMessage()).contains("token is unknown"));
+
+            assertThat(failure.code()).isNotEqualTo(ErrorCode.UNAUTHENTICATED);
+        }
     }
 
     private static void awaitLink(Place standby) {

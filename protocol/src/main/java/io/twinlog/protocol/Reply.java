@@ -31,8 +31,16 @@ public sealed interface Reply {
         }
     }
 
-    /** The node closes the connection after this. */
-    record Rejected(ErrorCode code, String message) implements Reply {}
+    /**
+     * The node closes the connection after this.
+     *
+     * @param siteId from version 7, the own id of a cluster that does not know the token. Otherwise zero
+     */
+    record Rejected(ErrorCode code, String message, long siteId) implements Reply {
+        public Rejected(ErrorCode code, String message) {
+            this(code, message, 0);
+        }
+    }
 
     /**
      * The session is the version at which it was entered in the log, so it differs once it has been lost.

@@ -5,7 +5,12 @@ import io.twinlog.protocol.Generations;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteRequest.Proviso;
 import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.site.TableRows;
+import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.CredentialHold;
+import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -36,7 +41,7 @@ public final class Sites {
                 primary,
                 (own, theirs) -> provisoFor(standby, own, theirs, discards)
                         .thenCompose(proviso -> proviso.isEmpty()
-                                ? pairAgain(own, primary, theirs)
+                                ? pairAgain(standby, own, primary, theirs)
                                 : pairAndEnlist(standby, own, primary, theirs, proviso.get())));
     }
 
@@ -57,10 +62,25 @@ public final class Sites {
     }
 
     /** A standby that was given up goes on from where it was, if the primary's change log still reaches there. */
-    private static CompletableFuture<SiteView> pairAgain(SiteView own, Site primary, SiteView theirs) {
+    private static CompletableFuture<SiteView> pairAgain(Site standby, SiteView own, Site primary, SiteView theirs) {
         return own.isPairedWith(theirs)
                 ? CompletableFuture.completedFuture(own)
-                : pair(own, primary, theirs).thenApply(_ -> own);
+                : outrankAndHold(standby, own, theirs)
+                        .thenCompose(ready -> pair(ready, primary, theirs).thenApply(_ -> ready));
+    }
+
+    /** The primary may have changed its generation or revoked a token meanwhile, and can be lost before a link has brought that. */
+    private static CompletableFuture<SiteView> outrankAndHold(Site standby, SiteView own, SiteView theirs) {
+        long epoch = Math.max(own.epoch() + 1, Generations.start(theirs.generation() | 1));
+        SiteRecord next =
+                own.record().turning(own.record().phase(), epoch, own.record().progress());
+        byte[] hold = CredentialHold.asRow(CredentialHold.OF_STANDBY + "-" + epoch);
+        return standby.schema().thenCompose(schema -> {
+            List<TableRows> rows = schema.find(CredentialChanges.TABLE).stream()
+                    .map(table -> new TableRows(table.id(), hold))
+                    .toList();
+            return standby.asIn(own).order(new SiteRequest.Follow(next, rows, null, List.of()));
+        });
     }
 
     private static CompletableFuture<SiteView> pair(SiteView own, Site primary, SiteView theirs) {

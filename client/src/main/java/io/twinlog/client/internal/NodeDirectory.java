@@ -454,7 +454,7 @@ final class NodeDirectory {
 
     private static Reply.Rejected refusalOf(KnownNode node) {
         Reply.Rejected rejection = Objects.requireNonNull(node.rejection);
-        return new Reply.Rejected(rejection.code(), node.address + ": " + rejection.message());
+        return new Reply.Rejected(rejection.code(), node.address + ": " + rejection.message(), rejection.siteId());
     }
 
     /**
@@ -465,7 +465,13 @@ final class NodeDirectory {
      */
     Reply.@Nullable Rejected finalRejection() {
         Reply.Rejected rejection = supplanted != null ? supplanted : rejectionBySeats();
-        return rejection == null || mayMoveToOtherSite() ? null : rejection;
+        return rejection == null || (isOfAnotherCluster(rejection) && mayMoveToOtherSite()) ? null : rejection;
+    }
+
+    /** A site that was rebuilt knows no token, which says nothing of a revocation. */
+    private boolean isOfAnotherCluster(Reply.Rejected rejection) {
+        return rejection.code() == ErrorCode.INCOMPATIBLE
+                || (rejection.siteId() != 0 && rejection.siteId() != site.id());
     }
 
     private Reply.@Nullable Rejected rejectionBySeats() {
@@ -481,7 +487,7 @@ final class NodeDirectory {
             }
             asked++;
             if (node.rejection != null && !node.rejection.code().retryable()) {
-                found = refusalOf(node);
+                found = found != null && isOfAnotherCluster(node.rejection) ? found : refusalOf(node);
                 refusing++;
                 strangers += isStranger(node) ? 1 : 0;
             }

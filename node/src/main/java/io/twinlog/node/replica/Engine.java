@@ -40,7 +40,6 @@ import io.twinlog.transactions.site.LinkNews;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.MemoryState;
-import io.twinlog.transactions.state.SiteRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,7 +88,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         diskRows = new DiskRows(safepoint, ports.random().nextLong(), settings.cacheBytes(), settings.recentBytes());
         calls = new PeerCalls(logs, clock, ports.random().nextLong(), this::answerPeer);
         schemaPoll = new SchemaPoll(logs, disk, calls);
-        barrier = new ReadBarrier(logs, calls);
+        barrier = new ReadBarrier(logs, calls, () -> disk.epoch() >= epoch(), this::noteSiteWait);
         watches = new WatchService(logs, clock, settings.historyBytes(), this::whenCurrent, this::memory, disk);
         diskSource = new DiskSource(
                 logs,
@@ -295,6 +294,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         memory().setClusterId(logs.clusterId());
         memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.lastDiskIndex());
+        workerGroup.noteCluster(logs.clusterId());
         workerGroup.noteProbation(logs.isOnProbation());
         noteSite();
         if (!safepoint.isStopped()) {
@@ -321,11 +321,20 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
     }
 
     private void noteSite() {
-        SiteRecord site = disk.hasOtherSite(logs.clusterId()) ? disk.site(logs.clusterId()) : null;
-        memory().setWaitForOtherSite(site == null ? "" : site.waitIn(epoch()));
-        if (site != null && memory().isStandby()) {
-            workerGroup.linkNews.observe(site, epoch(), roles.last() instanceof Role.Leading);
+        noteSiteWait();
+        if (memory().isStandby() && disk.hasOtherSite(logs.clusterId())) {
+            workerGroup.linkNews.observe(disk.site(logs.clusterId()), epoch(), roles.last() instanceof Role.Leading);
         }
+    }
+
+    private void noteSiteWait() {
+        String stored = storedSiteWait();
+        boolean isSure = !stored.isEmpty() || roles.last() instanceof Role.Leading;
+        memory().setWaitForOtherSite(isSure ? stored : barrier.siteWait());
+    }
+
+    private String storedSiteWait() {
+        return disk.hasOtherSite(logs.clusterId()) ? disk.site(logs.clusterId()).waitIn(epoch()) : "";
     }
 
     public LinkNews linkNews() {
@@ -417,8 +426,9 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         } else if (roles.current() instanceof Role.Leading leading) {
             // Answer with the tail's position, since another follower may already have shown a reader more than is
             // applied here.
-            byte[] position =
-                    new ByteSink().writeVarLong(memory().position() + 1).toByteArray();
+            ByteSink answer = new ByteSink().writeVarLong(memory().position() + 1);
+            String siteWait = storedSiteWait();
+            byte[] position = (siteWait.isEmpty() ? answer : answer.writeString(siteWait)).toByteArray();
             leading.manager().afterCommit(() -> reply.accept(position));
         } else {
             reply.accept(new ByteSink().writeVarLong(0).toByteArray());

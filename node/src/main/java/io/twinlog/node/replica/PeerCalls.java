@@ -21,7 +21,7 @@ final class PeerCalls {
     enum Question {
         /**
          * Asks the lock manager for a committed position that covers all that is acknowledged. The answer is that plus
-         * one, or zero if it has none.
+         * one, or zero if it has none. If the site waits for the other, the reason follows.
          */
         CONFIRMED_POSITION(Lane.CONTROL),
         /** From a read replica or the lock manager: rows of the table store. A limit on their bytes may follow. */

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a node that is not the lock manager wait until it has applied every transaction acknowledged before now. A follower gets a
  * read index from the memory log. A node that cannot asks the lock manager for a position, and all who arrive while one
- * such question is out share the next.
+ * such question is out share the next. So does a node whose disk cannot tell it whether the site waits for the other.
  */
 final class ReadBarrier {
     private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -36,10 +37,21 @@ final class ReadBarrier {
     private long batches;
     private String asked = "";
     private long askAfterNanos = Long.MIN_VALUE;
+    private final BooleanSupplier knowsSite;
+    private final Runnable onSiteWait;
+    private String siteWait = "";
 
-    ReadBarrier(Logs logs, PeerCalls calls) {
+    /** @param onSiteWait runs when {@link #siteWait} has been told, before any waiter that the same answer serves */
+    ReadBarrier(Logs logs, PeerCalls calls, BooleanSupplier knowsSite, Runnable onSiteWait) {
         this.logs = logs;
         this.calls = calls;
+        this.knowsSite = knowsSite;
+        this.onSiteWait = onSiteWait;
+    }
+
+    /** Why the lock manager served only stale reads when it last answered, or empty. It is asked until that ends. */
+    String siteWait() {
+        return siteWait;
     }
 
     /** The waiter may never be run, so it keeps its own deadline. */
@@ -53,6 +65,7 @@ final class ReadBarrier {
         inRounds.clear();
         unasked.clear();
         unanswered.clear();
+        siteWait = "";
         askAfterNanos = Long.MIN_VALUE;
     }
 
@@ -65,12 +78,13 @@ final class ReadBarrier {
         while (!inRounds.isEmpty() && nowNanos - inRounds.getFirst().sinceNanos > FORGET_NANOS) {
             inRounds.removeFirst();
         }
-        long round = unasked.isEmpty() ? 0 : logs.requestReadIndex();
+        boolean mayUseLog = !unasked.isEmpty() && siteWait.isEmpty() && knowsSite.getAsBoolean();
+        long round = mayUseLog ? logs.requestReadIndex() : 0;
         if (round != 0) {
             inRounds.add(new InRound(round, nowNanos, unasked));
             unasked = new ArrayList<>();
         }
-        if (unasked.isEmpty() && unanswered.isEmpty()) {
+        if (unasked.isEmpty() && unanswered.isEmpty() && siteWait.isEmpty()) {
             return Long.MAX_VALUE;
         }
         while (!unanswered.isEmpty() && nowNanos - unanswered.getFirst().sinceNanos > FORGET_NANOS) {
@@ -92,10 +106,15 @@ final class ReadBarrier {
         asked = leader;
         askAfterNanos = nowNanos + ASK_AGAIN_NANOS;
         long covered = batches;
-        if (!leader.isEmpty() && !unanswered.isEmpty()) {
+        if (!leader.isEmpty() && !(unanswered.isEmpty() && siteWait.isEmpty())) {
             calls.ask(leader, PeerCalls.Question.CONFIRMED_POSITION, new byte[0], answer -> {
                 long position = answer.readVarLong() - 1;
-                askAfterNanos = position < 0 ? nowNanos + AFTER_REFUSAL_NANOS : Long.MIN_VALUE;
+                if (position >= 0) {
+                    siteWait = answer.hasRemaining() ? answer.readString() : "";
+                    onSiteWait.run();
+                }
+                long next = siteWait.isEmpty() ? Long.MIN_VALUE : nowNanos + ASK_AGAIN_NANOS;
+                askAfterNanos = position < 0 ? nowNanos + AFTER_REFUSAL_NANOS : next;
                 while (position >= 0 && !unanswered.isEmpty() && unanswered.getFirst().number <= covered) {
                     confirmed.add(new Confirmed(position, 0, unanswered.removeFirst().waiters));
                 }

@@ -58,6 +58,9 @@ final class WatchStarts {
             return;
         }
         try {
+            if (!applier.memory().actsAsPrimary()) {
+                throw applier.memory().notPrimary();
+            }
             Request.Call request = start.call.request();
             Workspace.checkEpoch(request.epoch(), applier.memory().epoch());
             watches.start(start.link.connection(), request.sequence(), start.command);

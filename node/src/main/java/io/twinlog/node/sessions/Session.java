@@ -244,7 +244,10 @@ public final class Session {
                 place.activity.audit.addRefusal(
                         "", outlet.address(), new AuditWords("connect", ""), String.valueOf(failure.getMessage()));
             }
-            outbox.send(new Reply.Rejected(failure.code(), failure.getMessage()));
+            boolean namesSite = failure.code() == ErrorCode.UNAUTHENTICATED
+                    && !hello.token().isEmpty()
+                    && hello.highestVersion() >= Wire.RELEASE_0_9_VERSION;
+            outbox.send(new Reply.Rejected(failure.code(), failure.getMessage(), namesSite ? place.clusterId() : 0));
             close(true);
         }
     }

@@ -47,6 +47,7 @@ public final class WorkerGroup {
     private volatile TableView view = new TableView.Unfit();
     private volatile boolean following;
     private volatile boolean onProbation;
+    private volatile long clusterId;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -130,6 +131,16 @@ public final class WorkerGroup {
         if (pong.epoch() != epoch || pong.diskPosition() != diskPosition) {
             pong = new Reply.Pong(epoch, diskPosition);
         }
+    }
+
+    public void noteCluster(long id) {
+        if (clusterId != id) {
+            clusterId = id;
+        }
+    }
+
+    long clusterId() {
+        return clusterId;
     }
 
     public void noteProbation(boolean isOnProbation) {

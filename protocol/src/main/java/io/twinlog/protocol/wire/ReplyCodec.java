@@ -19,6 +19,7 @@ import java.util.function.Function;
 public final class ReplyCodec {
     private static final int WELCOME = 1;
     private static final int REJECTED = 2;
+    private static final int REJECTED_BY_SITE = 48;
     private static final int ATTACHED = 3;
     private static final int ATTACHED_AFTER_FORCE = 47;
     private static final int DETACHED = 4;
@@ -103,7 +104,11 @@ public final class ReplyCodec {
                 out.writeString(welcome.address());
             }
         } else if (reply instanceof Reply.Rejected rejected) {
-            out.writeByte(REJECTED).writeByte(rejected.code().ordinal()).writeString(rejected.message());
+            out.writeByte(rejected.siteId() == 0 ? REJECTED : REJECTED_BY_SITE);
+            out.writeByte(rejected.code().ordinal()).writeString(rejected.message());
+            if (rejected.siteId() != 0) {
+                out.writeLong(rejected.siteId());
+            }
         } else if (reply instanceof Reply.Attached attached) {
             out.writeByte(attached.forcedEpoch() == 0 ? ATTACHED : ATTACHED_AFTER_FORCE);
             out.writeVarLong(attached.attempt()).writeVarLong(attached.registration());
@@ -182,6 +187,7 @@ public final class ReplyCodec {
                                 ? new Reply.Welcome.Site(in.readLong(), in.readVarLong(), in.readBoolean())
                                 : null);
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
+            case REJECTED_BY_SITE -> new Reply.Rejected(in.readEnum(CODES), in.readString(), in.readLong());
             case ATTACHED, ATTACHED_AFTER_FORCE ->
                 new Reply.Attached(
                         in.readVarLong(),

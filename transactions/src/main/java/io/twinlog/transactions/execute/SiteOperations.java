@@ -212,7 +212,9 @@ public final class SiteOperations implements Operation {
             SiteTables.endOwnHold(workspace);
         }
         SiteTables.repeat(workspace, follow.rows(), follow.change());
-        return next.with(record.marks().forcedAt(next.marks().forcedEpoch()));
+        return next.with(
+                next.progress().following(record.progress()),
+                record.marks().forcedAt(next.marks().forcedEpoch()));
     }
 
     private static SiteRecord goOn(SiteRecord primary, SiteRequest.Promote promote, long epoch) {

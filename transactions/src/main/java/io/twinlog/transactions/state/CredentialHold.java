@@ -45,6 +45,14 @@ public final class CredentialHold {
         return writes.toByteArray();
     }
 
+    /** The same row as a link sends it. */
+    public static byte[] asRow(String occasion) {
+        return new ByteSink()
+                .writeBytes(key(occasion))
+                .writeOptionalBytes(value())
+                .toByteArray();
+    }
+
     private static byte[] value() {
         return new ByteSink().writeVarLong(0).toByteArrayWith(Values.encode(List.of(Value.of(""), Value.of(""))));
     }

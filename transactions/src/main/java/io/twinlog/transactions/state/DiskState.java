@@ -413,7 +413,10 @@ public final class DiskState implements DiskMachine {
     @Override
     public void beginEra(long index, long number, WriteBatch effects) {
         Schema before = schema.get();
-        long revision = Math.max(before.revision() + 1, number);
+        // The other site can tell by the chain of checksums whether anything was lost. Marks show feature level 8.
+        boolean keepsLog = site != null && !site.marks().equals(SiteMarks.NONE) && changeLog.hasBegun();
+        // SiteProgress tells an era's commit by its revision.
+        long revision = Math.max(before.revision() + 1, keepsLog ? number + 1 : number);
         // An id is an int, so it jumps to the time in seconds, and counts those from a later year.
         int seconds = Math.clamp(Generations.countOf(number) / 1000 - START_OF_2025, 0, HIGHEST_JUMP);
         // A standby's ids are its primary's.
@@ -427,8 +430,6 @@ public final class DiskState implements DiskMachine {
                 && Generations.isStandby(number)
                 && !site.progress().isNone();
         String occasion = (follows ? CredentialHold.OF_STANDBY : "era") + "-" + number;
-        // The other site can tell by the chain of checksums whether anything was lost. Marks show feature level 8.
-        boolean keepsLog = site != null && !site.marks().equals(SiteMarks.NONE) && changeLog.hasBegun();
         if (keepsLog) {
             byte[] writes = CredentialHold.asWrites(before, occasion);
             changeLog.beginEra(

@@ -9,13 +9,19 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
+import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.standby.ExtraCommits;
 import io.twinlog.standby.Sites;
+import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.LastWrites;
+import io.twinlog.transactions.state.SiteProgress;
+import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,11 +144,54 @@ class LostSeatsTest {
         write(west, "d");
 
         for (Version after : List.of(atEast, atWest)) {
-            List<WatchEvent> events = new ArrayList<>();
-            pair.await(pair.at(west).watchAsync(DISK, List.of(), after, events::add));
-            west.runFor(Time.SECOND);
-            assertThat(events).hasAtLeastOneElementOfType(WatchEvent.Gap.class);
+            assertThat(eventsAtWestAfter(after)).hasAtLeastOneElementOfType(WatchEvent.Gap.class);
         }
+    }
+
+    @Test
+    void aWatchThatSawALostCommitGetsAGapAfterAPlannedSwitch() {
+        SimulatedClient link = pair.follow();
+        write(east, "kept");
+        pair.awaitSameTables();
+        link.task().kill();
+        List<Runnable> copies = east.nodes().stream().map(OldCopies::take).toList();
+        Version lost = write(east, "lost");
+        east.nodes().forEach(SimulatedNode::kill);
+        copies.forEach(Runnable::run);
+        east.nodes().forEach(OldCopies::startRestored);
+        east.awaitReady(east.nodes());
+        pair.startLink();
+        Version inEra = pair.await(pair.at(east).reads().versionAsync());
+        east.runFor(2 * Time.SECOND);
+        pair.switchTo(west);
+
+        assertThat(eventsAtWestAfter(lost)).hasAtLeastOneElementOfType(WatchEvent.Gap.class);
+        assertThat(eventsAtWestAfter(inEra)).doesNotHaveAnyElementsOfTypes(WatchEvent.Gap.class);
+    }
+
+    private List<WatchEvent> eventsAtWestAfter(Version after) {
+        List<WatchEvent> events = new ArrayList<>();
+        pair.await(pair.at(west).watchAsync(DISK, List.of(), after, events::add));
+        west.runFor(Time.SECOND);
+        return events;
+    }
+
+    @Test
+    void theStandbyNotesAnEraThatALinkOfRelease08PassesOver() {
+        pair.follow().task().kill();
+        Version era = new Version(1_000_000, 0);
+        LastWrites links = LastWrites.by(new Version(1, 1));
+
+        for (Version commit : List.of(era, new Version(era.epoch(), 5))) {
+            SiteRecord record = pair.await(pair.site(west).look()).record();
+            SiteProgress progress =
+                    new SiteProgress(SiteProgress.after(commit).position(), era.epoch() + 1, null, 0, 0, false, links);
+            SiteRequest step = new SiteRequest.Follow(record.turning(Phase.FOLLOWING, record.epoch(), progress));
+            pair.await(pair.at(west).askSiteAsync(step.encode(), true));
+        }
+
+        SiteView view = pair.await(pair.site(west).look());
+        assertThat(view.record().progress().writes()).isEqualTo(LastWrites.by(era));
     }
 
     @Test

@@ -197,4 +197,18 @@ class OddSwitchesTest extends SiteScenario {
         pair.startLink();
         pair.awaitSameTables();
     }
+
+    @Test
+    void aStandbyThatIsTakenBackOutranksItsPrimaryWithNoLink() {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).fence());
+        forceBackWithNoLink(east);
+        pair.await(pair.site(east).forgetOther());
+
+        pair.await(Sites.start(pair.site(west), pair.site(east), false));
+        Version last = write(east, "a");
+        east.nodes().forEach(SimulatedNode::kill);
+
+        assertThat(force(west).version()).isGreaterThan(last);
+    }
 }

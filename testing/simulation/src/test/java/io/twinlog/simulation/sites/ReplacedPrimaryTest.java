@@ -7,6 +7,8 @@ import static io.twinlog.simulation.sites.Pair.put;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedClient;
@@ -115,5 +117,42 @@ class ReplacedPrimaryTest extends SiteScenario {
         restart(west);
 
         assertRefused(put(pair.at(west), DISK, "a", 1), WAITS);
+    }
+
+    @Test
+    void soDoesItsReadReplicaUntilTheWaitEnds() {
+        write(east, "a");
+        pair.follow().task().kill();
+        List<SimulatedNode> seats = List.copyOf(east.nodes());
+        SimulatedNode replica = east.addReplica();
+        replica.start();
+        east.awaitReady(List.of(replica));
+        seats.forEach(SimulatedNode::kill);
+        seats.forEach(SimulatedNode::start);
+        east.awaitReady(east.nodes());
+        east.runFor(3 * SECOND);
+        Twinlog db = Twinlog.options(east.firstAddresses())
+                .readFrom(List.of(replica.seat().address()))
+                .connect(east.newProcess());
+
+        assertRefused(db.watchAsync(DISK, List.of(), null, _ -> {}), WAITS);
+        assertRefused(db.reads().getAsync(DISK, with("id", "a")), WAITS);
+        assertThat(pair.staleCount(db, DISK, "a")).isEqualTo(1);
+
+        force(east);
+        east.await("the replica serves", () -> replica.node().engine().memory().actsAsPrimary());
+    }
+
+    @Test
+    @KnownBug(journal = "a-cut-off-old-primary-takes-writes", failsWith = "a write at the replaced site")
+    void oneThatWasOnlyCutOffTakesNoWrites() {
+        pair.follow().task().kill();
+        force(west);
+        write(west, "a");
+
+        CompletableFuture<Result> stray = put(pair.at(east), DISK, "a", 2);
+        east.await("it is answered", stray::isDone);
+
+        assertThat(stray).as("a write at the replaced site").isCompletedExceptionally();
     }
 }

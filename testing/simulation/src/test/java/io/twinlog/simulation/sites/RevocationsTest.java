@@ -207,10 +207,27 @@ class RevocationsTest {
         west.nodes().forEach(OldCopies::startRestored);
         west.awaitReady(west.nodes());
 
-        assertThat(pair.await(pair.at(west).staleReads().scanAsync(Scan.of(CREDENTIALS)))
-                        .rows())
-                .anyMatch(row -> row.getString("id").charAt(0) == CredentialHold.MARK);
+        assertHoldsItsCredentials(west);
         pair.startLink();
         pair.awaitSameTables();
+    }
+
+    @Test
+    void soDoesOneThatWasGivenUpAndIsTakenBack() {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).forgetOther());
+        assertThat(obstacleAt(east)).isEmpty();
+
+        pair.await(Sites.start(pair.site(west), pair.site(east), false));
+
+        assertHoldsItsCredentials(west);
+        pair.startLink();
+        pair.awaitSameTables();
+    }
+
+    private void assertHoldsItsCredentials(SimulatedCluster site) {
+        assertThat(pair.await(pair.at(site).staleReads().scanAsync(Scan.of(CREDENTIALS)))
+                        .rows())
+                .anyMatch(row -> row.getString("id").charAt(0) == CredentialHold.MARK);
     }
 }
