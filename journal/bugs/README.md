@@ -476,35 +476,37 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
+| [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
+| [A lagging standby repeats entries of the trail](a-lagging-standby-repeats-entries.md) | Open |
 | [A large commit stalls on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Open |
+| [A standby keeps the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Open |
 | [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
 | [An unmarked copy restores below a switch](an-unmarked-copy-restores-below-a-switch.md) | Open |
-| [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
 | [A forced promotion passed beside a distant primary](a-forced-promotion-passed-beside-a-distant-primary.md) | Fixed |
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
+| [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
+| [A planned switch hid an era's gap](a-switch-hid-an-eras-gap.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |
 | [A primary that was rebuilt before the promotion ended watches](a-rebuilt-primary-ended-watches.md) | Fixed |
 | [A refused start marks the backups](a-refused-start-marks-backups.md) | Fixed |
 | [A restarted old site took writes](a-restarted-old-site-took-writes.md) | Fixed |
-| [A waiting primary's replica served old rows as current](a-waiting-primarys-replica-served-old-rows.md) | Fixed |
-| [A standby that was taken back could be promoted below its primary](a-standby-that-was-taken-back-could-be-promoted-below.md) | Fixed |
-| [A planned switch hid an era's gap](a-switch-hid-an-eras-gap.md) | Fixed |
-| [A revoked token's watch waited for the standby](a-revoked-watch-waited-for-the-standby.md) | Fixed |
 | [A restarted standby could not list its tables over HTTP](a-standby-could-not-list-its-tables.md) | Fixed |
 | [A restore lacked the other site's commits](a-restore-lacked-the-other-sites-commits.md) | Fixed |
-| [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A revocation did not wait for the standby](a-revocation-does-not-wait-for-the-standby.md) | Fixed |
 | [A revocation names seats of the standby that have obeyed](a-revocation-names-standby-seats-that-obeyed.md) | Fixed |
+| [A revoked token's watch waited for the standby](a-revoked-watch-waited-for-the-standby.md) | Fixed |
 | [A site that was forced back outranked its standby's promotion](a-forced-return-outranked-its-standby.md) | Fixed |
 | [A slow disk gave a gap at a planned switch](a-slow-disk-gave-a-gap-at-a-planned-switch.md) | Fixed |
 | [A standby answered changes of the schema from its copy](a-standby-answered-for-the-schema.md) | Fixed |
 | [A standby silenced the primary's alerts](a-standby-silences-the-primarys-alerts.md) | Fixed |
+| [A standby that was taken back could be promoted below its primary](a-standby-that-was-taken-back-could-be-promoted-below.md) | Fixed |
 | [A standby trusted its wall clock](a-standby-trusted-its-wall-clock.md) | Fixed |
 | [A standby without credentials showed every row](a-standby-without-credentials-showed-every-row.md) | Fixed |
 | [A start without --discard dropped a new table](a-start-dropped-a-new-table.md) | Fixed |
 | [A switch from slow disks times out](a-switch-from-slow-disks-times-out.md) | Fixed |
+| [A waiting primary's replica served old rows as current](a-waiting-primarys-replica-served-old-rows.md) | Fixed |
 | [After a forced return, the other site's commits could not be exported](a-forced-return-hid-the-extra-commits.md) | Fixed |
 | [An era cut off the standby](an-era-cut-off-the-standby.md) | Fixed |
 | [An export lacked a column that was dropped later](an-export-lacked-a-dropped-column.md) | Fixed |
@@ -513,10 +515,8 @@ A bug that touches several parts stands under one of them.
 | [Many watches got gaps at a planned switch](many-watches-got-gaps-at-a-switch.md) | Fixed |
 | [Read replicas in a job of their own paged for ever](a-job-of-replicas-pages-for-ever.md) | Fixed |
 | [Rows expired early after a switch](rows-expired-early-after-a-switch.md) | Fixed |
-| [The audit trail was wrong after a switch](the-trail-was-wrong-after-a-switch.md) | Fixed |
 | [Small pages repeated the trail after a switch](small-pages-repeated-the-trail.md) | Fixed |
-| [A lagging standby repeats entries of the trail](a-lagging-standby-repeats-entries.md) | Open |
-| [A standby keeps the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Open |
+| [The audit trail was wrong after a switch](the-trail-was-wrong-after-a-switch.md) | Fixed |
 | [The largest commits stopped the standby](the-largest-commits-stopped-the-standby.md) | Fixed |
 | [The link left a replaced primary unfenced](a-replaced-primary-was-not-fenced.md) | Fixed |
 
@@ -661,14 +661,14 @@ A bug that touches several parts stands under one of them.
 | [A client that fails after taking its ID has displaced the owner](a-client-that-fails-after-taking-its-id-has-displaced.md) | Open |
 | [A message of QoS 2 arrives twice if its broker dies](a-dead-broker-leaves-no-receipts.md) | Open |
 | [A receipt that a device has forgotten lasts until it has gone on for three seconds](a-forgotten-receipt-lasts-three-seconds.md) | Open |
-| [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
 | [A repeat without DUP is doubled once its device has gone on](a-late-repeat-without-dup-is-doubled.md) | Open |
+| [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
 | [Aedes's store in memory delivers a finished message of QoS 2 again](aedes-in-memory-repeats-a-finished-message.md) | Open |
-| [Without RabbitMQ's statistics, a ban leaves its device connected](a-ban-needs-rabbitmqs-statistics.md) | Open |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
 | [After a restore, a session that release 0.6 had ended can be resumed](a-restored-mark-of-0-6-ends-nothing.md) | Open |
 | [After `sessions stop-waiting`, a stranger can take the ID of a session that is not on record](an-unlisted-session-loses-its-id-once-the-wait-is-ended.md) | Open |
 | [One broker's token reads every hash, and can displace any device](a-brokers-token-covers-whole-tables.md) | Open |
+| [Without RabbitMQ's statistics, a ban leaves its device connected](a-ban-needs-rabbitmqs-statistics.md) | Open |
 | [A broker of 0.6 erased whose a session is](an-old-broker-erases-a-sessions-user.md) | Fixed |
 | [A broker that missed one clean start ignored the next](a-broker-that-missed-one-end-ignores-the-next.md) | Fixed |
 | [A broker that started just after a reset doubled a message of QoS 2](a-new-broker-takes-a-live-one-for-dead-after-a-reset.md) | Fixed |
@@ -694,6 +694,7 @@ A bug that touches several parts stands under one of them.
 | [A device stayed in a session that had ended while its agent was down](a-device-stays-in-an-ended-session.md) | Fixed |
 | [A device that had moved to another user was refused at its other broker](a-moved-device-is-refused-at-its-other-broker.md) | Fixed |
 | [A device that moved to another broker with a slow backlog was refused](a-slow-backlog-makes-a-takeover-late.md) | Fixed |
+| [A device that repeated slowly and without DUP had its messages of QoS 2 doubled](slow-repeats-without-dup-are-doubled.md) | Fixed |
 | [A device that returned to a broker resumed an outdated session](a-device-resumes-an-outdated-session.md) | Fixed |
 | [A device's next connection cut its backlog short](a-reconnect-cuts-a-backlog-short.md) | Fixed |
 | [A drop of the table of clients ended a broker that may not create it](b3-dropped-table-ends-a-narrowed-broker.md) | Fixed |
@@ -707,14 +708,12 @@ A bug that touches several parts stands under one of them.
 | [A mark ended a later session that no adapter had seen](a-mark-ends-a-session-that-no-adapter-saw.md) | Fixed |
 | [A mark ended a later session, and a restore revived an ended one](a-mark-ends-a-later-session.md) | Fixed |
 | [A message of QoS 2 arrived twice though its first broker was alive, or was stopped in order](a-slow-or-stopped-broker-doubles-qos-2.md) | Fixed |
-| [A stopped Aedes left receipts of messages that it had not published](aedes-leaves-the-receipt-of-an-unpublished-message.md) | Fixed |
 | [A message of QoS 2 that was repeated after a move arrived twice](qos-2-is-repeated-at-another-broker.md) | Fixed |
 | [A message of QoS 2 was delivered twice](a-message-of-qos-2-is-delivered-twice.md) | Fixed |
 | [A message of QoS 2 was dropped though no session was left to repeat it](qos-2-is-dropped-with-no-session-to-repeat-it.md) | Fixed |
 | [A name with half a character failed the logins that were read with it](a-bad-name-fails-other-logins.md) | Fixed |
 | [A receipt that had been released dropped a new message of QoS 2](released-receipts-drop-a-new-message.md) | Fixed |
 | [A receipt that had been released or forgotten dropped a new message of QoS 2](a-receipt-outlives-its-message.md) | Fixed |
-| [A device that repeated slowly and without DUP had its messages of QoS 2 doubled](slow-repeats-without-dup-are-doubled.md) | Fixed |
 | [A refused user with a pattern locked a session's owner out](a-refused-entitled-user-locks-the-owner-out.md) | Fixed |
 | [A release was given up when a column was renamed](b6-release-abandoned-after-a-rename.md) | Fixed |
 | [A replaced user's password had the later user's roles for a moment](an-old-password-has-a-later-users-roles.md) | Fixed |
@@ -722,6 +721,7 @@ A bug that touches several parts stands under one of them.
 | [A restored clean start dropped a later session's messages, on a broker without stamps](a-restored-clean-start-drops-a-later-sessions-messages.md) | Fixed |
 | [A session that had lost its stamp outlived a clean start](a-session-without-its-stamp-outlives-a-clean-start.md) | Fixed |
 | [A session that replaced an unstamped one without the adapter counted as ended](an-unstamped-successor-counts-as-ended.md) | Fixed |
+| [A stopped Aedes left receipts of messages that it had not published](aedes-leaves-the-receipt-of-an-unpublished-message.md) | Fixed |
 | [A tenant could fill a broker's heap with topics](a-tenant-fills-a-broker-with-topics.md) | Fixed |
 | [A ticket of 0.7.0 resumed though the change log could not say what its user had lost](an-old-ticket-passes-unchecked.md) | Fixed |
 | [A user that was deleted and inserted in one transaction kept its roles](a-user-replaced-in-one-transaction.md) | Fixed |
@@ -830,6 +830,7 @@ A bug that touches several parts stands under one of them.
 | [A restarted Artemis published the will of a device that had come back](a-restarted-artemis-publishes-a-cancelled-will.md) | Fixed |
 | [A returning broker undid a later declaration](a-returning-broker-undoes-a-later-subscription.md) | Fixed |
 | [A scale-down made every queue a shared one](a-scale-down-shares-every-queue.md) | Fixed |
+| [A scale-down set a live backlog aside if its device had been on the peer](a-scale-down-sets-a-live-backlog-aside.md) | Fixed |
 | [A session of 0.6.0 kept one queue with the group that has its name](a-stored-session-shares-its-groups-queue.md) | Fixed |
 | [A start cache crashed the JVM on an older processor](a-start-cache-crashes-an-older-processor.md) | Fixed |
 | [A subscriber at a deleted subscription's copy got its backlog](a-subscriber-revives-a-deleted-backlog.md) | Fixed |
@@ -840,10 +841,6 @@ A bug that touches several parts stands under one of them.
 | [Acknowledged sends vanished when another broker declared their queue](sends-vanish-when-a-queue-is-declared-elsewhere.md) | Fixed |
 | [After a crash near the end of a batch of IDs, a replaced session kept its stamp](a-replaced-session-keeps-its-stamp.md) | Fixed |
 | [After a scale-down of Artemis, a granted subscription got no messages](a-scale-down-leaves-a-subscription-deaf.md) | Fixed |
-| [Under Artemis's graceful shutdown, QoS 2 got no answer and the stop never ended](a-graceful-stop-of-artemis-ignores-qos-2.md) | Fixed |
-| [Artemis deleted a subscription whose selector began with FALSE AND](a-selector-passes-for-a-gate.md) | Fixed |
-| [QoS 2 arrived twice if a restarted Artemis did not load its session](an-unloaded-session-doubles-qos-2.md) | Fixed |
-| [A scale-down set a live backlog aside if its device had been on the peer](a-scale-down-sets-a-live-backlog-aside.md) | Fixed |
 | [An acceptor that was added later escaped the check of login modules](a-later-acceptor-escapes-the-check-of-modules.md) | Fixed |
 | [An acceptor with no clients closed the rightful owner](b5-an-idle-acceptor-closes-the-owner.md) | Fixed |
 | [An Artemis that restarted in its JVM delivered no message of QoS 1](a-restarted-artemis-keeps-a-closed-journal.md) | Fixed |
@@ -852,6 +849,7 @@ A bug that touches several parts stands under one of them.
 | [An old deletion ended a new durable subscription](an-old-deletion-ends-a-new-subscription.md) | Fixed |
 | [Another connection could delete an exclusive queue that was not durable](a-rival-deletes-an-exclusive-queue.md) | Fixed |
 | [Any queue with its name passed for the shared one](a-local-queue-passes-for-the-shared-one.md) | Fixed |
+| [Artemis deleted a subscription whose selector began with FALSE AND](a-selector-passes-for-a-gate.md) | Fixed |
 | [Artemis dropped a message of QoS 2 whose number had been released elsewhere](a-released-number-swallows-a-message.md) | Fixed |
 | [Artemis dropped the repeat of a refused send as a duplicate](a-refused-send-counts-as-a-duplicate.md) | Fixed |
 | [Artemis lost a held will after a new hash and a restart](a-rehash-loses-a-held-will.md) | Fixed |
@@ -886,6 +884,7 @@ A bug that touches several parts stands under one of them.
 | [OpenWire deletions, AMQP mirrors and management messages passed by the permissions](openwire-and-mirrors-pass-by-permissions.md) | Fixed |
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
 | [Other login modules overruled Twinlog's](other-login-modules-overrule-twinlog.md) | Fixed |
+| [QoS 2 arrived twice if a restarted Artemis did not load its session](an-unloaded-session-doubles-qos-2.md) | Fixed |
 | [recover missed damage in the head of the log](d6-recover-misses-a-bad-identity.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [The owner of an exclusive queue lost its consumer when it reconnected](an-owner-loses-its-queue-when-it-reconnects.md) | Fixed |
@@ -893,6 +892,7 @@ A bug that touches several parts stands under one of them.
 | [The plugin took IDs over although `allowLinkStealing` was false](b5-link-stealing-is-forbidden.md) | Fixed |
 | [The upgrade of Artemis's plugin undid updates of shared queues](an-upgrade-undoes-a-queues-update.md) | Fixed |
 | [Two races could leave Artemis with a missing or half-written jar](builds-race-for-the-artemis-jars.md) | Fixed |
+| [Under Artemis's graceful shutdown, QoS 2 got no answer and the stop never ended](a-graceful-stop-of-artemis-ignores-qos-2.md) | Fixed |
 | [Without epoll, a CONNECT whose socket had closed evicted the device's next connection](c4-closed-connect-evicts-without-epoll.md) | Fixed |
 | [Without link stealing, a broker's pause let a second client evict the first](c3-pause-lets-a-second-client-evict-the-first.md) | Fixed |
 | [Without link stealing, another broker refused a device that had just disconnected](c2-id-is-refused-after-a-disconnect.md) | Fixed |

@@ -1,0 +1,29 @@
+# Independent tests of the fixes of 0.9.0
+
+Six independent tests tried to break the fixes on real processes. They found 20 bugs, of which the fixes had caused at least 13. The mends of those have had no independent test.
+
+| part | bugs | what held |
+| --- | --- | --- |
+| The standby | 7 | 26 switches under load, with kills and pauses, 12 of them over TLS. Each of 67,074 acknowledged commits was present or exported |
+| Rights, backups and upgrades | 5 | Rolling upgrades from 0.7.0 and 0.8.0, and back. Backups across the three releases |
+| Artemis | 4 | 54,864 messages of QoS 2 over 1,935 moves and 24 stops, also beside 0.8.0's plugin. Four failovers to backups |
+| Aedes and RabbitMQ | 4 | 17,553 messages of QoS 2 across moves and 32 planned stops, half of them beside 0.8.0's adapter |
+| A record of clients | 0 | Six records, the largest of nine seats: 8.5 million transactions at up to 146,000 a second, with 27 faults and 5 resets |
+| The same, for the last spare and for trades of sources | 0 | 284 pauses and seven failovers ended none of 64 leases. Four copies with 14 trades passed `verify` |
+
+## Costs that they measured
+
+- Publishing with QoS 2 on Aedes with Redis was 25 to 31% slower than on 0.8.0, in three pairs of runs on a shared machine.
+- Five seats with two slow followers made about 3,200 calls a second under overload, where 0.8.0 made 6,000 to 8,400 and waited for neither.
+
+## Leads
+
+- Seen once, on a crowded machine: with two of five seats at 28% of the speed, a kill of the lock manager stopped commits for 21.6 s. On 0.8.0 it was 29 s, at 35%.
+- Seen once, on a crowded machine: an Artemis did not start within 90 s, and a copy of 350 MB took 28 s.
+- A lease of 300 ms ended in one simulated case with a slow last spare and rotating relays.
+- With credentials, an era at an old site counts as an extra commit, and forces a new copy.
+- A link of 0.8.0 once did not end a reset primary's wait beside a fenced site with extra commits.
+- A backup whose last status call fails is marked as paired, even if the cluster never was.
+- A clustered Artemis run missed 2,973 messages whose only reader's broker had been stopped. It had no control.
+- By reading, `MergedFeed` may keep its reserve while a table that it holds back stays idle.
+- Not tried: real partitions between sites, brokers through a forced switch or through the ten minutes after which a cut-off node takes only root, a fault just after a trade of sources, kills of agents, and RabbitMQ clusters.
