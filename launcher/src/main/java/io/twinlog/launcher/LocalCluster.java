@@ -41,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Optional<LocalSecurity> security;
     private final HttpClient http;
     private volatile List<NodeSpec> nodes;
+    private volatile boolean closed;
 
     private LocalCluster(Path folder, List<NodeSpec> nodes) throws IOException {
         this.folder = folder.toRealPath();
@@ -196,7 +197,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts those that are not running, without waiting for them. */
-    public void start(String... targets) {
+    public synchronized void start(String... targets) {
+        if (closed) {
+            throw new LaunchException("the cluster in " + folder + " has been closed");
+        }
         String seats =
                 nodes.stream().map(node -> node.name() + "=" + node.seat()).collect(Collectors.joining(","));
         boolean crowded = nodes.size() > Runtime.getRuntime().availableProcessors();
@@ -329,9 +333,14 @@ public final class LocalCluster implements AutoCloseable {
                 .join();
     }
 
-    /** Kills every node. The files stay. */
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Kills every node, and starts no more. The files stay. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         kill();
         http.shutdownNow();
     }

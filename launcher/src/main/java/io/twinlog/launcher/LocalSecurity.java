@@ -35,6 +35,17 @@ public record LocalSecurity(Certificates files) {
         return new LocalSecurity(files);
     }
 
+    /** Comes before another cluster is made in that folder, whose nodes take the same flags. */
+    public void shareWith(Path clusterFolder) {
+        try {
+            Files.createSymbolicLink(
+                    Files.createDirectories(clusterFolder).resolve(FOLDER),
+                    files.folder().toAbsolutePath());
+        } catch (IOException e) {
+            throw new LaunchException("cannot write to " + clusterFolder, e);
+        }
+    }
+
     static Optional<LocalSecurity> find(Path clusterFolder) {
         Certificates files = new Certificates(clusterFolder.resolve(FOLDER));
         return Files.exists(files.certificate(NODE)) ? Optional.of(new LocalSecurity(files)) : Optional.empty();

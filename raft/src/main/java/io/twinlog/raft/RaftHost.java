@@ -51,6 +51,9 @@ public interface RaftHost {
         return false;
     }
 
+    /** Only for tests to know that this rare path has run. */
+    default void onReadRoundRepeated() {}
+
     /** Members with the same answer are close to each other. */
     default String rackOf(Member member) {
         return "";

@@ -100,6 +100,7 @@ final class ReadRounds {
             witnesses.removeAll(silent);
             witnesses.addAll(silent);
             repeats++;
+            host.onReadRoundRepeated();
             ask(leader, true, now);
             repeatAt = now + patience();
         } else if (now >= askAt) {

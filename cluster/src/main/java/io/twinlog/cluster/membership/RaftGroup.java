@@ -264,6 +264,11 @@ public final class RaftGroup implements RaftHost {
     }
 
     @Override
+    public void onReadRoundRepeated() {
+        Coverage.READ_ROUND_REPEATED.mark();
+    }
+
+    @Override
     public String rackOf(Member member) {
         return context.racks.of(member.seat());
     }

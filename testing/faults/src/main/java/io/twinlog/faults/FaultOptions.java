@@ -3,6 +3,7 @@ package io.twinlog.faults;
 import io.twinlog.bench.load.LoadOptions;
 import io.twinlog.bench.wave.WaveOptions;
 import io.twinlog.faults.recorders.Recorders;
+import io.twinlog.faults.stage.Ground;
 import io.twinlog.measure.zones.ZoneOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,11 +78,14 @@ final class FaultOptions {
         zones.validate();
     }
 
-    Set<Recorders.Kind> recorders() {
-        if (!features.isEmpty()) {
-            return EnumSet.copyOf(features);
+    Set<Recorders.Kind> recorders(Ground ground) {
+        Set<Recorders.Kind> usual = tls ? EnumSet.allOf(Recorders.Kind.class) : EnumSet.of(Recorders.Kind.WATCHES);
+        Set<Recorders.Kind> kinds = features.isEmpty() ? usual : EnumSet.copyOf(features);
+        if (ground == Ground.STANDBY) {
+            // Each site has backups of its own, and this recorder knows of one.
+            kinds.remove(Recorders.Kind.BACKUPS);
         }
-        return tls ? EnumSet.allOf(Recorders.Kind.class) : EnumSet.of(Recorders.Kind.WATCHES);
+        return kinds;
     }
 
     String describe() {

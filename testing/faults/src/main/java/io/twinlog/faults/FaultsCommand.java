@@ -6,13 +6,19 @@ import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.report.Page;
 import io.twinlog.faults.scenarios.Catalogue;
 import io.twinlog.faults.scenarios.Scenario;
+import io.twinlog.faults.stage.Ground;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +33,9 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description = "Starts a cluster, breaks it under load, and checks what clients saw against every promise.")
 public final class FaultsCommand implements Callable<Integer> {
+    /** A file of this name in the run's folder skips the remaining scenarios, but not the final checks. */
+    private static final String END_FILE = "end";
+
     private final String mainClass;
 
     @Spec
@@ -82,12 +91,18 @@ public final class FaultsCommand implements Callable<Integer> {
             return 0;
         }
         List<Scenario> scenarios = catalogue.select(names);
-        if (scenarios.stream().anyMatch(Scenario::falters)) {
+        Map<Ground, List<Scenario>> parts =
+                scenarios.stream().collect(Collectors.groupingBy(Scenario::ground, TreeMap::new, Collectors.toList()));
+        if (parts.keySet().equals(Set.of(Ground.ZONES))) {
             options.prepareForFaltering();
         }
         validate();
-        if (options.zones.isOn() && (!seats.isEmpty() || scenarios.stream().anyMatch(Scenario::cuts))) {
-            throw new IllegalArgumentException("zones go with neither --connect nor a scenario that cuts links");
+        if (options.zones.isOn()
+                && (!seats.isEmpty()
+                        || parts.containsKey(Ground.STANDBY)
+                        || scenarios.stream().anyMatch(Scenario::cuts))) {
+            throw new IllegalArgumentException(
+                    "zones go with neither --connect, a standby, nor a scenario that cuts links");
         }
         if (!loopback && !PrivateNetwork.isInside() && scenarios.stream().anyMatch(Scenario::cuts)) {
             return PrivateNetwork.runInside(
@@ -96,17 +111,29 @@ public final class FaultsCommand implements Callable<Integer> {
         Path folder = chosenFolder == null
                 ? Files.createTempDirectory("twinlog-faults")
                 : Files.createDirectories(chosenFolder);
-        Chronicle chronicle = new Chronicle(out);
-        chronicle.say(options.describe());
-        run(scenarios, folder, chronicle);
-        String cluster = "%d nodes. ".formatted(seats.isEmpty() ? options.nodes : seats.size());
-        Path page = Files.writeString(folder.resolve("report.html"), Page.of(chronicle, cluster + options.describe()));
-        out.println();
-        chronicle
-                .results()
-                .forEach(result -> out.printf("%-8s%-26s%s%n", result.state(), result.name(), result.detail()));
-        out.println((chronicle.passed() ? "Passed. " : "FAILED. ") + "See " + page);
-        return chronicle.passed() ? 0 : 1;
+        List<Chronicle> chronicles = new ArrayList<>();
+        List<String> pages = new ArrayList<>();
+        for (Ground ground : parts.isEmpty() ? Set.of(Ground.PLAIN) : parts.keySet()) {
+            Path own =
+                    chronicles.isEmpty() ? folder : folder.resolve(ground.name().toLowerCase(Locale.ROOT));
+            Chronicle chronicle = new Chronicle(out);
+            chronicles.add(chronicle);
+            chronicle.say(options.describe());
+            run(parts.getOrDefault(ground, List.of()), own, folder.resolve(END_FILE), chronicle);
+            String cluster = "%d nodes. ".formatted(seats.isEmpty() ? options.nodes : seats.size());
+            Path page = Files.createDirectories(own).resolve("report.html");
+            Files.writeString(page, Page.of(chronicle, cluster + options.describe()));
+            pages.add(page.toString());
+        }
+        for (Chronicle chronicle : chronicles) {
+            out.println();
+            chronicle
+                    .results()
+                    .forEach(result -> out.printf("%-8s%-26s%s%n", result.state(), result.name(), result.detail()));
+        }
+        boolean passed = chronicles.stream().allMatch(Chronicle::passed);
+        out.println((passed ? "Passed. " : "FAILED. ") + "See " + String.join(" and ", pages));
+        return passed ? 0 : 1;
     }
 
     private void validate() {
@@ -122,10 +149,10 @@ public final class FaultsCommand implements Callable<Integer> {
         }
     }
 
-    private void run(List<Scenario> scenarios, Path folder, Chronicle chronicle) throws IOException {
+    private void run(List<Scenario> scenarios, Path folder, Path endFile, Chronicle chronicle) throws IOException {
         try {
             if (seats.isEmpty()) {
-                ScenarioRun.run(scenarios, folder, options, mainClass, chronicle);
+                ScenarioRun.run(scenarios, folder, endFile, options, mainClass, chronicle);
             } else {
                 OutsideRun.run(seats, faultLog, options, chronicle);
             }

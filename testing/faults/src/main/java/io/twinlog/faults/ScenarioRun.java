@@ -9,6 +9,8 @@ import io.twinlog.faults.recorders.Recorders;
 import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.scenarios.Scenario;
+import io.twinlog.faults.stage.Ground;
+import io.twinlog.faults.stage.Programs;
 import io.twinlog.faults.stage.Site;
 import io.twinlog.faults.stage.Stage;
 import java.nio.file.Files;
@@ -18,9 +20,6 @@ import java.util.List;
 
 /** Takes one cluster through scenarios, one after another, under one load and with one history. */
 final class ScenarioRun {
-    /** A file of this name in the run's folder skips the remaining scenarios, but not the final checks. */
-    private static final String END_FILE = "end";
-
     private final Stage stage;
     private final Load load;
     private final Recorders recorders;
@@ -33,12 +32,24 @@ final class ScenarioRun {
         this.chronicle = chronicle;
     }
 
+    /** The scenarios must all need the same ground. Once the end file exists, the rest are skipped. */
     static void run(
-            List<Scenario> scenarios, Path folder, FaultOptions options, String mainClass, Chronicle chronicle) {
+            List<Scenario> scenarios,
+            Path folder,
+            Path endFile,
+            FaultOptions options,
+            String mainClass,
+            Chronicle chronicle) {
+        Ground ground = scenarios.getFirst().ground();
+        if (ground == Ground.ZONES) {
+            options.prepareForFaltering();
+        }
         History history = new History();
-        try (Site site = new Site(folder, options.nodes, options.serverFlags, options.tls, options.zones)) {
+        try (Site site = new Site(folder, ground, options.nodes, options.serverFlags, options.tls, options.zones);
+                Programs programs = new Programs(site, mainClass, chronicle)) {
             Runtime.getRuntime().addShutdownHook(new Thread(site::close));
-            Stage stage = new Stage(site, chronicle, history, options.wave.seed);
+            Runtime.getRuntime().addShutdownHook(new Thread(programs::close));
+            Stage stage = new Stage(site, programs, chronicle, history, options.wave.seed);
             Placement recorded = Placement.ANYWHERE;
             if (options.zones.isOn()) {
                 options.wave.placement = site.zones()::connectBroker;
@@ -47,11 +58,11 @@ final class ScenarioRun {
             Load load = new Load(stage::clientOptions, recorded, options, chronicle, history);
             try (stage;
                     load;
-                    Recorders recorders = new Recorders(stage, mainClass, options.wave.seed)) {
-                recorders.start(options.recorders());
+                    Recorders recorders = new Recorders(stage, options.wave.seed)) {
+                recorders.start(options.recorders(ground));
                 ScenarioRun run = new ScenarioRun(stage, load, recorders, chronicle);
                 for (Scenario scenario : scenarios) {
-                    if (Files.exists(folder.resolve(END_FILE))) {
+                    if (Files.exists(endFile)) {
                         chronicle.result(scenario.name(), chronicle.now(), State.SKIPPED, "the run was ended early");
                     } else {
                         run.play(scenario);
@@ -94,7 +105,7 @@ final class ScenarioRun {
         long epoch = stage.expectCommits();
         awaitSteadyLoad();
         recorders.settle();
-        stage.nodes().takeExits().forEach(node -> faults.add(node + " exited by itself"));
+        stage.takeExits().forEach(node -> faults.add(node + " exited by itself"));
         if (scenario.resets() != (epoch > epochBefore)) {
             faults.add(scenario.resets() ? "there was no reset" : "there was a reset");
         }

@@ -1,5 +1,6 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.ports.Coverage;
 import io.twinlog.protocol.Failure;
 import io.twinlog.transactions.locks.Chain;
 import io.twinlog.transactions.locks.LockTable;
@@ -39,6 +40,9 @@ public final class ChainView {
             }
             case Chain.PassedOn passed -> {
                 sawACommit = true;
+                if (passed.write() != null) {
+                    Coverage.CHAINED_WRITE_READ.mark();
+                }
                 yield passed.write();
             }
         };

@@ -1,6 +1,7 @@
 package io.twinlog.transactions.state;
 
 import io.twinlog.cluster.DiskMachine;
+import io.twinlog.ports.Coverage;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
@@ -364,6 +365,9 @@ public final class DiskState implements DiskMachine {
         applied = index;
         long sureThrough = unpublishedThrough();
         boolean keepsEarliest = schema.get().identities().isMigrated();
+        if (outboxRows.values().stream().anyMatch(row -> row.firstIndex() <= settledThrough)) {
+            Coverage.HALF_SETTLED_BATCH_RESET.mark();
+        }
         for (long earliest = sureThrough; !outbox.isEmpty(); ) {
             Map.Entry<Long, DiskCommand.Commit> oldest = outbox.firstEntry();
             // Commits are published in this order, and each takes a position of its own.
@@ -496,6 +500,9 @@ public final class DiskState implements DiskMachine {
     /** The first commits of a stored batch may be settled already. */
     private void enqueue(OutboxRow row, List<DiskCommand.Commit> commits) {
         long index = row.firstIndex();
+        if (index <= settledThrough) {
+            Coverage.HALF_SETTLED_BATCH_LOADED.mark();
+        }
         for (DiskCommand.Commit commit : commits) {
             if (index > settledThrough) {
                 outbox.put(index, commit);

@@ -9,6 +9,7 @@ import io.twinlog.client.Columns;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.faults.stage.Programs;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.ErrorCode;
 import java.time.Duration;
@@ -89,7 +90,7 @@ final class AccessRecorder implements Recorder {
     /** Repeats the command until every node has confirmed it. Returns those rights, or none if the run ended first. */
     private List<String> withdraw(List<String> actions, String... command) {
         do {
-            Operator.Exit exit = operator.run(command);
+            Programs.Exit exit = operator.run(command);
             if (exit.code() == 0 || exit.output().contains("every node has confirmed that")) {
                 withdrawn++;
                 return actions;

@@ -3,6 +3,7 @@ package io.twinlog.faults.recorders;
 import io.twinlog.checker.features.CounterChecker;
 import io.twinlog.checker.features.Increment.Table;
 import io.twinlog.checker.history.Stamp;
+import io.twinlog.faults.stage.Programs;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.Version;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ final class BackupRecorder implements Recorder {
         }
         int refused = 0;
         for (int point : points(commits)) {
-            Operator.Exit exit = restore(commits.get(point), checker);
+            Programs.Exit exit = restore(commits.get(point), checker);
             if (isRightRefusal(exit.output(), commits, point, checker)) {
                 refused++;
                 restoreWhatItOffers(exit.output(), commits, point, checker);
@@ -84,7 +85,7 @@ final class BackupRecorder implements Recorder {
     private void restoreWhatItOffers(String refusal, List<Version> commits, int point, CounterChecker checker) {
         Matcher offer = OFFER.matcher(refusal);
         for (String version : offer.find() ? List.of(offer.group(1), offer.group(2)) : List.<String>of()) {
-            Operator.Exit exit = restore(Version.parse(version), checker);
+            Programs.Exit exit = restore(Version.parse(version), checker);
             if (exit.code() != 0
                     && (OFFER.matcher(exit.output()).find()
                             || !isRightRefusal(exit.output(), commits, point, checker))) {
@@ -117,10 +118,10 @@ final class BackupRecorder implements Recorder {
                         && CounterChecker.areOfDifferentEras(near.apply(-NEAR_AN_ERA), near.apply(NEAR_AN_ERA)));
     }
 
-    private Operator.Exit restore(Version point, CounterChecker checker) {
+    private Programs.Exit restore(Version point, CounterChecker checker) {
         Table table = context.anyOf(Counters.ON_DISK);
         String copy = "restored_" + restored;
-        Operator.Exit exit = context.operator()
+        Programs.Exit exit = context.operator()
                 .run(
                         "restore",
                         "--from=" + folder,

@@ -34,14 +34,12 @@ public final class Recorders implements AutoCloseable {
     private final Map<Kind, Recorder> recorders = new EnumMap<>(Kind.class);
     private @Nullable Counters counters;
 
-    /** @param mainClass that of the {@code twinlog} command */
-    public Recorders(Stage stage, String mainClass, long seed) {
+    public Recorders(Stage stage, long seed) {
         Random random = new Random(seed);
-        context = new Context(stage, new Operator(stage, mainClass), new Loops(stage.chronicle(), random), random);
+        context = new Context(stage, new Operator(stage), new Loops(stage.chronicle(), random), random);
     }
 
     public void start(Set<Kind> kinds) {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (Kind kind : kinds) {
             recorders.put(
                     kind,

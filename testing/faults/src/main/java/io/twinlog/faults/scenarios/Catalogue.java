@@ -35,6 +35,7 @@ public final class Catalogue {
         groups.put("copies", CopyFaults.ALL);
         groups.put("seats", SeatChanges.ALL);
         groups.put("clocks", List.of(ClockJumps.with(libfaketime)));
+        groups.put("standby", StandbyFaults.ALL);
         groups.put("zones", ZoneFaults.ALL);
         groups.put("endurance", List.of(Churn.lasting(churnSeconds)));
     }
@@ -48,7 +49,7 @@ public final class Catalogue {
             case "short" -> select(SHORT);
             case "all" ->
                 select(groups.keySet().stream()
-                        .filter(group -> !List.of("zones", "endurance").contains(group))
+                        .filter(group -> !group.equals("endurance"))
                         .toList());
             default -> groups.containsKey(name) ? groups.get(name) : List.of(named(name));
         };
@@ -69,7 +70,7 @@ public final class Catalogue {
             scenarios.forEach(scenario -> lines.add("  %-26s%s".formatted(scenario.name(), scenario.summary())));
         });
         lines.add("short: " + String.join(" ", SHORT));
-        lines.add("all: every group but zones and endurance");
+        lines.add("all: every group but endurance");
         return lines;
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.faults.scenarios;
 
+import io.twinlog.faults.stage.Ground;
 import io.twinlog.faults.stage.Stage;
 import java.util.function.Consumer;
 
@@ -9,7 +10,6 @@ import java.util.function.Consumer;
  * @param resets whether the epoch must rise; otherwise it must stay
  * @param cuts whether it needs links that can be cut
  * @param trustsDisks whether the nodes run with {@code --trust-disks}
- * @param falters whether it needs zones, whose links can stall
  */
 public record Scenario(
         String name,
@@ -17,25 +17,25 @@ public record Scenario(
         boolean resets,
         boolean cuts,
         boolean trustsDisks,
-        boolean falters,
+        Ground ground,
         Consumer<Stage> script) {
     static Scenario of(String name, String summary, Consumer<Stage> script) {
-        return new Scenario(name, summary, false, false, false, false, script);
+        return new Scenario(name, summary, false, false, false, Ground.PLAIN, script);
     }
 
     Scenario resetting() {
-        return new Scenario(name, summary, true, cuts, trustsDisks, falters, script);
+        return new Scenario(name, summary, true, cuts, trustsDisks, ground, script);
     }
 
     Scenario cutting() {
-        return new Scenario(name, summary, resets, true, trustsDisks, falters, script);
+        return new Scenario(name, summary, resets, true, trustsDisks, ground, script);
     }
 
     Scenario trustingDisks() {
-        return new Scenario(name, summary, resets, cuts, true, falters, script);
+        return new Scenario(name, summary, resets, cuts, true, ground, script);
     }
 
-    Scenario faltering() {
-        return new Scenario(name, summary, resets, cuts, trustsDisks, true, script);
+    Scenario on(Ground needed) {
+        return new Scenario(name, summary, resets, cuts, trustsDisks, needed, script);
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.faults.scenarios;
 import static io.twinlog.faults.stage.BrokenExpectation.expect;
 
 import io.twinlog.faults.report.Chronicle;
+import io.twinlog.faults.stage.Ground;
 import io.twinlog.faults.stage.Stage;
 import io.twinlog.measure.zones.Faltering;
 import java.util.List;
@@ -14,12 +15,12 @@ final class ZoneFaults {
                             "faltering-zone",
                             "the links of a zone of followers stall on and off",
                             stage -> falter(stage, false))
-                    .faltering(),
+                    .on(Ground.ZONES),
             Scenario.of(
                             "faltering-leader",
                             "the links of the lock manager's zone stall on and off",
                             stage -> falter(stage, true))
-                    .faltering());
+                    .on(Ground.ZONES));
 
     private ZoneFaults() {}
 

@@ -105,7 +105,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     /** Those whose process ended by itself since the last call. */
-    public List<String> takeExits() {
+    List<String> takeExits() {
         List<String> names = exitedUnasked.stream().sorted().toList();
         names.forEach(exitedUnasked::remove);
         return names;
@@ -149,7 +149,7 @@ public final class Nodes implements AutoCloseable {
         Optional<ProcessHandle> process = cluster.handle(name);
         if (process.isPresent() && measure) {
             sampleMemory(name, process.get());
-        } else if (process.isEmpty()) {
+        } else if (process.isEmpty() && !cluster.isClosed()) {
             running.remove(name);
             downSince.putIfAbsent(name, chronicle.nanos() - POLL.toNanos());
             exitedUnasked.add(name);

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Where the nodes run: each on a host of a private network, or all on loopback, where they may be in zones. Some hosts are spare. */
 public final class Site implements AutoCloseable {
     private static final int SPARE_HOSTS = 2;
+    private static final int STANDBY_SEATS = 3;
     /** With the usual one, a joiner in a run of minutes would replay the log and never need a checkpoint. */
     private static final String SHORT_DISK_LOG = "--disk-log=32m";
+
+    private static final String ASSERTIONS = "-ea:io.twinlog...";
 
     private final Path folder;
     private final List<String> names;
@@ -30,19 +33,20 @@ public final class Site implements AutoCloseable {
     private final @Nullable LocalSecurity security;
     private final @Nullable ZoneNetwork zones;
     private final LocalCluster cluster;
+    private final @Nullable LocalCluster standby;
 
-    public Site(Path folder, int seats, List<String> serverFlags, boolean tls, ZoneOptions zoneOptions) {
+    public Site(Path folder, Ground ground, int seats, List<String> serverFlags, boolean tls, ZoneOptions zoneOptions) {
         this.folder = folder.toAbsolutePath();
         names = IntStream.rangeClosed(1, seats + SPARE_HOSTS)
                 .mapToObj(number -> "n" + number)
                 .toList();
-        network = PrivateNetwork.isInside() ? new PrivateNetwork(names, this.folder) : null;
+        network = ground == Ground.PLAIN && PrivateNetwork.isInside() ? new PrivateNetwork(names, this.folder) : null;
         for (NodeSpec spec : NodeSpec.onLoopback(names.size(), FreePorts.find(2 * names.size()))) {
             List<String> flags = new ArrayList<>(serverFlags);
             flags.add(SHORT_DISK_LOG);
             String faultyDisk = new AgentDisks().jvmFlag(Disks.faultFile(this.folder, spec.name()));
             specs.add((network == null ? spec.withFlags(flags) : onHost(spec, network, flags))
-                    .withJvmFlags(List.of(faultyDisk, "-ea:io.twinlog...")));
+                    .withJvmFlags(List.of(faultyDisk, ASSERTIONS)));
         }
         security = tls ? LocalSecurity.create(this.folder, zoneOptions.isOn() ? ZoneNetwork.HOSTS : hostNames()) : null;
         if (security != null) {
@@ -56,6 +60,21 @@ public final class Site implements AutoCloseable {
             specs.addAll(zones.nodes());
         }
         cluster = LocalCluster.create(this.folder, specs.subList(0, seats));
+        standby = ground == Ground.STANDBY ? createStandby() : null;
+    }
+
+    /** It has the first site's flags, certificates and root token. */
+    private LocalCluster createStandby() {
+        List<NodeSpec> seats = NodeSpec.onLoopback(STANDBY_SEATS).stream()
+                .map(spec -> NodeSpec.of(spec.name().replace('n', 's'), spec.rack(), spec.seat(), spec.http())
+                        .withFlags(specs.getFirst().flags())
+                        .withJvmFlags(List.of(ASSERTIONS)))
+                .toList();
+        Path own = folder.resolve("second-site");
+        if (security != null) {
+            security.shareWith(own);
+        }
+        return LocalCluster.create(own, seats);
     }
 
     private List<String> hostNames() {
@@ -103,7 +122,9 @@ public final class Site implements AutoCloseable {
 
     /** Whether the node was added, and has not been removed since. */
     public boolean has(String name) {
-        return cluster.nodes().stream().anyMatch(node -> node.name().equals(name));
+        return Stream.concat(Stream.of(cluster), Stream.ofNullable(standby))
+                .flatMap(site -> site.nodes().stream())
+                .anyMatch(node -> node.name().equals(name));
     }
 
     /** Null unless the nodes have TLS and credentials. */
@@ -124,6 +145,11 @@ public final class Site implements AutoCloseable {
     }
 
     @Nullable
+    LocalCluster standby() {
+        return standby;
+    }
+
+    @Nullable
     PrivateNetwork network() {
         return network;
     }
@@ -131,6 +157,9 @@ public final class Site implements AutoCloseable {
     @Override
     public void close() {
         cluster.close();
+        if (standby != null) {
+            standby.close();
+        }
         if (zones != null) {
             zones.close();
         }

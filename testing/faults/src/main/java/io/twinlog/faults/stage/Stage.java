@@ -5,6 +5,7 @@ import static io.twinlog.faults.stage.BrokenExpectation.expect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.checker.history.Downtime;
 import io.twinlog.checker.history.History;
 import io.twinlog.checker.history.Seating;
 import io.twinlog.client.Columns;
@@ -18,9 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a scenario acts through. The limits here are for telling stuck from slow; they are no speed targets. */
 public final class Stage implements AutoCloseable {
@@ -36,6 +40,8 @@ public final class Stage implements AutoCloseable {
     private final Nodes nodes;
     private final Links links;
     private final Disks disks;
+    private final Programs programs;
+    private final @Nullable Standby standby;
     private final Twinlog client;
     private final Probe probe;
     private final List<String> notes = new ArrayList<>();
@@ -44,8 +50,9 @@ public final class Stage implements AutoCloseable {
     private boolean trustDisks;
 
     /** Starts the cluster, and returns when it commits. */
-    public Stage(Site site, Chronicle chronicle, History history, long seed) {
+    public Stage(Site site, Programs programs, Chronicle chronicle, History history, long seed) {
         this.site = site;
+        this.programs = programs;
         this.chronicle = chronicle;
         this.history = history;
         cluster = site.cluster();
@@ -56,6 +63,8 @@ public final class Stage implements AutoCloseable {
         disks = new Disks(site.folder(), cluster, chronicle);
         nodes.start(seats);
         awaitReady(seats);
+        LocalCluster second = site.standby();
+        standby = second == null ? null : new Standby(cluster, second, programs, chronicle);
         client = newClient();
         client.onNewEpoch(chronicle::sawEpoch);
         probe = new Probe(client);
@@ -66,7 +75,15 @@ public final class Stage implements AutoCloseable {
     }
 
     public Options clientOptions() {
-        return cluster.client(addresses());
+        return cluster.client(clientAddresses());
+    }
+
+    /** Those of the seats, and of a standby's. */
+    public List<String> clientAddresses() {
+        return standby == null
+                ? addresses()
+                : Stream.concat(addresses().stream(), standby.addresses().stream())
+                        .toList();
     }
 
     public List<String> addresses() {
@@ -75,6 +92,23 @@ public final class Stage implements AutoCloseable {
 
     public Nodes nodes() {
         return nodes;
+    }
+
+    public Programs programs() {
+        return programs;
+    }
+
+    public Standby standby() {
+        return Objects.requireNonNull(standby, "the run has no standby");
+    }
+
+    /** The nodes of either site whose processes ended by themselves since the last call. */
+    public List<String> takeExits() {
+        List<String> exits = new ArrayList<>(nodes.takeExits());
+        if (standby != null) {
+            exits.addAll(standby.nodes().takeExits());
+        }
+        return exits;
     }
 
     public Links links() {
@@ -188,6 +222,16 @@ public final class Stage implements AutoCloseable {
         order("seats-lost", argument, others(silent));
     }
 
+    /** Runs a step that raises the epoch though no seat is lost, and tells the checker when that was. */
+    public void causeReset(Runnable step) {
+        long from = chronicle.nanos();
+        try {
+            step.run();
+        } finally {
+            seats.forEach(seat -> history.add(new Downtime(seat, from, chronicle.nanos())));
+        }
+    }
+
     /** Returns once the cluster has done it. New seats must be running. */
     public void changeSeats(List<String> wanted) {
         chronicle.fault("change the seats to " + String.join(" ", wanted));
@@ -260,6 +304,9 @@ public final class Stage implements AutoCloseable {
         cluster.resume();
         nodes.start(seats);
         awaitReady(seats);
+        if (standby != null) {
+            standby.repair();
+        }
     }
 
     /** Completes the record of faults. */
@@ -268,5 +315,8 @@ public final class Stage implements AutoCloseable {
         history.add(new Seating(seats, seatedAt, Long.MAX_VALUE));
         client.close();
         nodes.close();
+        if (standby != null) {
+            standby.close();
+        }
     }
 }

@@ -8,7 +8,7 @@ import io.twinlog.simulation.world.Dice;
 import io.twinlog.simulation.world.SeedCoverage;
 import java.util.List;
 
-/** In some runs, nodes begin as the last release, and are upgraded among the faults. */
+/** In some runs, nodes begin as one of the last two releases, and are upgraded among the faults. */
 public final class Upgrades {
     private final SimulatedCluster cluster;
     private final Dice dice;
@@ -21,7 +21,8 @@ public final class Upgrades {
         this.dice = dice;
         this.operator = operator;
         this.old = List.copyOf(dice.some(cluster.nodes(), dice.pick(0, 0, 0, 0, 0, 0, 0, 1, 2, 99)));
-        old.forEach(node -> install(FeatureLevel.LOWEST_LIVE, node));
+        int level = dice.pick(FeatureLevel.LOWEST_LIVE, FeatureLevel.RELEASE_0_8);
+        old.forEach(node -> install(level, node));
     }
 
     /** Upgrades most of the old nodes within this time. */
