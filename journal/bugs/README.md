@@ -22,6 +22,7 @@ A bug that touches several parts stands under one of them.
 | [Two histories that met were mixed, or stopped every node](h10-two-histories-meet.md) | Partly fixed |
 | [`--disk-restored` began no era if the last one was ahead of the clocks](no-era-behind-one-that-is-ahead-of-the-clocks.md) | Fixed |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
+| [A seat that restarts quickly is compared a minute late](a-short-restart-is-compared-late.md) | Fixed |
 | [A bad block with the last rows kept the tables from opening](opening-the-tables-reads-their-last-row.md) | Fixed |
 | [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Fixed |
 | [A cluster whose disks were mostly blank named no way out](a-blank-majority-names-no-command.md) | Fixed |

@@ -117,6 +117,9 @@ public interface Logs {
     /** The id of the disk that each seat in reach has now, by the seat's name. */
     Map<String, Long> diskIds();
 
+    /** The id of the process in each other seat that is in reach, by the seat's name. */
+    Map<String, Long> processIds();
+
     /** Has the seats remember that this disk's tables differ from a majority's, until it has been rebuilt. */
     void noteOutvoted(String seat, long diskId);
 

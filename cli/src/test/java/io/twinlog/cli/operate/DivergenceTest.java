@@ -3,6 +3,7 @@ package io.twinlog.cli.operate;
 import static io.twinlog.cli.operate.Fixtures.PATIENCE;
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,7 +76,7 @@ class DivergenceTest {
             expectRow(db, cluster, "users", "ada");
 
             cluster.stop(VICTIM);
-            addStrayRow(cluster, db.tables().schema().table("users").id());
+            addStrayRow(cluster, VICTIM, db.tables().schema().table("users").id());
             cluster.start(VICTIM);
             cluster.awaitReady();
             if (level == LEVEL_WITHOUT_ROUTINE) {
@@ -106,7 +107,7 @@ class DivergenceTest {
                 db.put("users", Columns.with("k", "filler").and("v", "x".repeat(500_000 + i)));
             }
             cluster.stop(VICTIM);
-            addStrayRow(cluster, db.tables().schema().table("users").id());
+            addStrayRow(cluster, VICTIM, db.tables().schema().table("users").id());
             cluster.start(VICTIM);
             cluster.awaitReady();
             String right = cluster.awaitLockManager();
@@ -126,22 +127,47 @@ class DivergenceTest {
 
             verify(cluster, 3, "--trust", replaced.equals("n1") ? "n2" : "n1");
             assertThat(Fixtures.keys(db, "users")).containsExactly("ada", "filler");
-            assertThat(Waiting.until(
-                            () -> integrity(cluster)
-                                    .path("waitingFor")
-                                    .asText("no answer")
-                                    .isEmpty(),
-                            PATIENCE))
-                    .isTrue();
+            awaitEndOfDispute(cluster);
             verify(cluster, 0);
             Fixtures.run(new BackupCommand(), backup);
         }
     }
 
+    /** No comparison can settle this, so it does not matter whether a routine one comes first. */
+    @Test
+    void threeSeatsThatAllDifferWaitForTheOperatorBesideRoutineComparisons() throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3);
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            db.put("users", row("ada"));
+            int users = db.tables().schema().table("users").id();
+            cluster.stop();
+            addStrayRow(cluster, "n2", users);
+            addStrayRow(cluster, VICTIM, users);
+            cluster.start();
+            cluster.awaitReady();
+
+            assertThat(verify(cluster, 3).findValuesAsText("detail")).allMatch(detail -> detail.contains("--trust"));
+            verify(cluster, 3, "--trust", "n1");
+
+            awaitEndOfDispute(cluster);
+            verify(cluster, 0);
+            assertThat(Fixtures.keys(db, "users")).containsExactly("ada");
+        }
+    }
+
+    private static void awaitEndOfDispute(LocalCluster cluster) {
+        assertThat(Waiting.until(
+                        () -> integrity(cluster)
+                                .path("waitingFor")
+                                .asText("no answer")
+                                .isEmpty(),
+                        PATIENCE))
+                .isTrue();
+    }
+
     private static void awaitRebuild(LocalCluster cluster, int divergences, String tables) {
-        // If the lock manager has missed a short absence, the next routine comparison is a minute away.
-        Duration limit = PATIENCE.plusMinutes(2);
-        assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, limit))
+        assertThat(Waiting.until(() -> integrity(cluster).path("divergences").asInt() == divergences, PATIENCE))
                 .as("the node reports its divergence")
                 .isTrue();
         assertThat(integrity(cluster).path("lastDivergence").asText()).contains(tables);
@@ -161,8 +187,8 @@ class DivergenceTest {
                 .hasValueSatisfying(row -> assertThat(row.getString("v")).isEqualTo("value of " + key));
     }
 
-    private static void addStrayRow(LocalCluster cluster, int tableId) throws RocksDBException {
-        String path = cluster.dataFolder(VICTIM).resolve("tables/current").toString();
+    private static void addStrayRow(LocalCluster cluster, String node, int tableId) throws RocksDBException {
+        String path = cluster.dataFolder(node).resolve("tables/current").toString();
         List<ColumnFamilyDescriptor> families;
         try (Options options = new Options()) {
             families = RocksDB.listColumnFamilies(options, path).stream()
@@ -171,7 +197,7 @@ class DivergenceTest {
         }
         try (RocksDB tables = RocksDB.open(path, families, new ArrayList<>());
                 FlushOptions flush = new FlushOptions()) {
-            tables.put(DiskKeys.row(tableId, new byte[] {1, 2, 3}), new byte[] {0});
+            tables.put(DiskKeys.row(tableId, node.getBytes(UTF_8)), new byte[] {0});
             tables.flush(flush.setWaitForFlush(true));
         }
     }

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,15 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
     @Override
     public Map<String, Long> diskIds() {
         return participant instanceof SeatedNode node ? node.disk.reporter.diskIds() : Map.of();
+    }
+
+    @Override
+    public Map<String, Long> processIds() {
+        Map<String, Long> ids = new TreeMap<>();
+        if (participant instanceof SeatedNode node) {
+            node.peers.heard().forEach(peer -> ids.put(peer.seat, peer.process().id()));
+        }
+        return ids;
     }
 
     @Override

@@ -27,6 +27,9 @@ final class RoutineComparisons {
     /** Each voter's disk, by its seat. */
     private Map<String, Long> voters = Map.of();
 
+    /** A restart can fall between two looks. */
+    private Map<String, Long> processes = Map.of();
+
     private long lookAt = Long.MIN_VALUE;
     private long dueAt = Long.MAX_VALUE;
     private long begunAt;
@@ -43,10 +46,13 @@ final class RoutineComparisons {
         lookAt = now + LOOK_PERIOD_NANOS;
         Map<String, Long> present = new TreeMap<>(logs.diskIds());
         present.keySet().retainAll(diskVoters(logs.status()));
-        if (!voters.entrySet().containsAll(present.entrySet())) {
+        Map<String, Long> running = logs.processIds();
+        if (!voters.entrySet().containsAll(present.entrySet())
+                || !processes.entrySet().containsAll(running.entrySet())) {
             dueAt = Math.min(dueAt, now + SETTLING_NANOS);
         }
         voters = present;
+        processes = running;
         return now >= dueAt && voters.size() > 1;
     }
 

@@ -32,7 +32,9 @@ final class ConnectionTimeouts {
     /** What the node's probes take, which shows a queue that has filled since the last greeting. */
     private volatile long delay;
 
-    private volatile long receiptAt = System.nanoTime();
+    /** A greeting sets it before any receipt is owed. */
+    private volatile long receiptAt;
+
     private volatile boolean timedOut;
 
     /** Until then it may be far away. A failed attempt loses its messages, and a replica asks only every few seconds. */

@@ -40,7 +40,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     private final Events events;
     private final ConnectionTimeouts timeouts;
     private final int earlierTimeouts;
-    private final long madeAt = System.nanoTime();
+    private final long madeAt;
     private final AtomicLong comingBytes = new AtomicLong();
 
     private final Deque<ByteBuf> waiting = new ArrayDeque<>();
@@ -67,13 +67,18 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         this.hello = hello;
         this.home = home;
         this.events = events;
+        this.madeAt = now();
+    }
+
+    private long now() {
+        return home.ticker().nanoTime();
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
         channel.closeFuture().addListener(_ -> onClosed());
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
-        owedSince = System.nanoTime();
+        owedSince = now();
         after(timeouts.helloNanos(earlierTimeouts, channel.pipeline().get(SslHandler.class) != null), this::abandon);
     }
 
@@ -82,7 +87,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void abandonIfOverdue() {
-        long left = timeouts.receiptNanos(owedSince) - (System.nanoTime() - owedSince);
+        long left = timeouts.receiptNanos(owedSince) - (now() - owedSince);
         if (left > 0) {
             after(left, this::abandonIfOverdue);
         } else {
@@ -92,7 +97,7 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf receipts) {
-        receiptAt = System.nanoTime();
+        receiptAt = now();
         timeouts.onReceipt(receiptAt);
         if (giveUp != null) {
             giveUp.cancel(false);
@@ -143,8 +148,8 @@ final class OutgoingPeer extends SimpleChannelInboundHandler<ByteBuf> {
         }
         comingBytes.addAndGet(framedBytes - messageBytes);
         feedChannel();
-        if (giveUp == null && System.nanoTime() - receiptAt >= RECEIPT_DUE_NANOS) {
-            owedSince = System.nanoTime();
+        if (giveUp == null && now() - receiptAt >= RECEIPT_DUE_NANOS) {
+            owedSince = now();
             after(timeouts.leastReceiptNanos(), this::abandonIfOverdue);
         }
     }

@@ -8,7 +8,7 @@ class ConnectionTimeoutsTest {
     private static final long MS = 1_000_000;
 
     private final ConnectionTimeouts timeouts = new ConnectionTimeouts();
-    private final long owedSince = System.nanoTime() + MS;
+    private final long owedSince = MS;
 
     @Test
     void aConnectionThatAloneIsStalledIsGivenUpSooner() {

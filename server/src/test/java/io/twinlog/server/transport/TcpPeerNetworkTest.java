@@ -139,10 +139,7 @@ class TcpPeerNetworkTest {
         }
     }
 
-    /**
-     * Commits wait this long if the connections of the lock manager's log stall, and the churn allows a pause of a second.
-     * A busy machine can only add to the time, so the quickest of several counts.
-     */
+    /** A busy machine can only add to the time, so the quickest of several counts. {@link OutgoingPeerTest} has no such luck. */
     @Test
     void aStalledConnectionIsGivenUpWithinASecond() throws Exception {
         Duration life = lifeOfAStalledConnection();

@@ -110,6 +110,23 @@ class DisputeTest extends TamperedCluster {
     }
 
     @Test
+    void aSeatIsComparedSoonAfterItsRestartHoweverShort() {
+        cluster.runFor(20 * SECOND);
+        for (int restart = 0; restart < 3; restart++) {
+            int before = cluster.world().trace().count(Coverage.ROUTINE_COMPARISON_BEGUN);
+            SimulatedNode seat = follower();
+            seat.kill();
+            seat.start();
+
+            cluster.runFor(14 * SECOND + restart * SECOND / 3);
+
+            assertThat(cluster.world().trace().count(Coverage.ROUTINE_COMPARISON_BEGUN))
+                    .as("the comparisons")
+                    .isGreaterThan(before);
+        }
+    }
+
+    @Test
     void aCopyOfAWrongDiskIsFoundUnasked() {
         cluster.runFor(20 * SECOND);
         SimulatedNode right = copyAWrongDisk();

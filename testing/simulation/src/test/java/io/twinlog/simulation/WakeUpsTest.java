@@ -56,7 +56,7 @@ class WakeUpsTest {
         }
     }
 
-    /** A burst of wake-ups comes about every two seconds, so a single second would pass or fail by where it lies. */
+    /** Every two seconds the pacer samples the rate without pauses, which is a burst of wake-ups. So a single second would pass or fail by where it lies. */
     @Test
     void aFollowerAppliesEntriesWhileItIsAwakeAnyway() {
         long[] tenths = LongStream.generate(() -> wakeUpsOfAFollowerIn(SECOND / 10))

@@ -4,6 +4,7 @@ import io.twinlog.faults.report.Chronicle;
 import io.twinlog.faults.report.Chronicle.Result.State;
 import io.twinlog.faults.stage.Stage;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,14 +77,26 @@ public final class Recorders implements AutoCloseable {
             double start = chronicle.now();
             Recorder.Judgement judgement = recorder.judge();
             List<String> problems = judgement.problems();
-            String examples =
-                    problems.stream().limit(MOST_EXAMPLES).map("\n"::concat).collect(Collectors.joining());
+            String examples = examplesOf(problems);
             chronicle.result(
                     kind.toString(),
                     start,
                     problems.isEmpty() ? State.PASSED : State.FAILED,
                     "%s; %,d anomalies%s".formatted(judgement.summary(), problems.size(), examples));
         });
+    }
+
+    /** Some of each kind, which is what stands before the colon, so that a common one hides no other. */
+    private static String examplesOf(List<String> problems) {
+        return problems.stream()
+                .collect(Collectors.groupingBy(
+                        problem -> problem.split(":", 2)[0], LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .limit(MOST_EXAMPLES)
+                .flatMap(kind -> kind.stream().limit(MOST_EXAMPLES))
+                .map("\n"::concat)
+                .collect(Collectors.joining());
     }
 
     @Override

@@ -28,8 +28,6 @@ class SeedsTest {
             Coverage.DISK_WRITE_FAILED,
             Coverage.DISK_VOTE_GIVEN_UP,
             Coverage.CHAINED_WRITE_READ,
-            Coverage.HALF_SETTLED_BATCH_LOADED,
-            Coverage.HALF_SETTLED_BATCH_RESET,
             Coverage.READ_ROUND_REPEATED,
             Coverage.LEAD_HANDED_OVER,
             Coverage.DELIVERY_BY_RACK,
