@@ -6,7 +6,7 @@ A node that is beyond the disk log takes a RocksDB checkpoint: its source's file
 
 Each node flushes and compacts in its own way. Until 0.5.0 a copy therefore started again when its source died. Now it goes on with rows.
 
-1. A source sends its list of files and level 0 first, and the other files in the order of their first keys. So any start of a checkpoint holds all rows up to some key.
+1. A source sends its list of files and level 0 first, and the other files in the order of their first keys. So any start of a checkpoint holds all rows up to some key. The change log's values [come last](bugs/a-broken-copy-of-a-long-change-log-begins-again.md).
 2. When the source fails, the joiner opens what it has, and takes the missing files off the list (`PartialCheckpoint`).
 3. The next source takes a snapshot, and sends the rows from that key on. Then it sends the earlier rows that its disk log shows to have changed, the gaps between its tables, and its state (`ResumedCheckpoint`).
 

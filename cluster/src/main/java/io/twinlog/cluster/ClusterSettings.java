@@ -59,7 +59,8 @@ public record ClusterSettings(
      * @param windowBytes the applied entries of the memory log that are kept, off the heap
      * @param appendBytes the entries in one message, unless a single one is larger
      * @param inFlightBytes what a follower may be sent beyond its acknowledgements, in each log
-     * @param diskLogBytes the entries of the disk log that are kept behind the table store, for nodes that are away
+     * @param diskLogBytes the entries of the disk log that are kept behind the table store, for nodes that are away. The
+     *     default leaves room, in the 512 MiB that the manual gives the log, for the steps in which it is cut and for its other files
      * @param tableFlushBytes how much of the disk log is applied between flushes of the table store, and so replayed at most
      *     on a restart
      * @param checkpointBytesPerSecond the rate at which a joiner fetches the disk tables
@@ -71,7 +72,7 @@ public record ClusterSettings(
             long diskLogBytes,
             long tableFlushBytes,
             long checkpointBytesPerSecond) {
-        public static final Sizes DEFAULT = new Sizes(192 << 20, 1 << 20, 8 << 20, 512 << 20, 24 << 20, 200 << 20);
+        public static final Sizes DEFAULT = new Sizes(192 << 20, 1 << 20, 8 << 20, 416 << 20, 24 << 20, 200 << 20);
 
         public Sizes withWindowBytes(long bytes) {
             return new Sizes(

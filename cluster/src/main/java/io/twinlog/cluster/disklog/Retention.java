@@ -7,7 +7,7 @@ import io.twinlog.cluster.membership.ClusterContext;
  * fetched in vain. Every node does, so that must never fill a disk: one slow node would stop them all.
  */
 final class Retention {
-    private static final int MOST_TIMES_THE_USUAL = 32;
+    private static final int MOST_TIMES_THE_USUAL = 38;
     /** The log gets one part in this many of the room that there would be without it. */
     private static final int PARTS_OF_THE_ROOM = 4;
 

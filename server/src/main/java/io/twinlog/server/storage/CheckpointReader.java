@@ -4,8 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -18,14 +17,11 @@ final class CheckpointReader {
     private long totalBytes;
 
     CheckpointReader(Path folder) throws IOException {
-        this(folder, Map.of());
+        this(Folders.list(folder));
     }
 
-    /** @param firstKeys by the names of files. Those follow the others in this order, so that any start holds a range of keys whole */
-    CheckpointReader(Path folder, Map<Path, byte[]> firstKeys) throws IOException {
-        Comparator<Path> order = Comparator.comparing(
-                file -> firstKeys.getOrDefault(file.getFileName(), new byte[0]), Arrays::compareUnsigned);
-        for (Path file : Folders.list(folder).stream().sorted(order).toList()) {
+    CheckpointReader(List<Path> files) throws IOException {
+        for (Path file : files) {
             long size = Files.size(file);
             filesByFirstPart.put(partCount, file);
             partCount += (int) Math.max(1, Math.ceilDiv(size, CheckpointPart.CONTENT_BYTES));

@@ -52,8 +52,10 @@ final class Database implements AutoCloseable {
     private final ColumnFamilies families;
     private final RocksDB rocks;
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
-    /** The log has none: its files are deleted whole as it is cut. */
+    /** Only for the tables. */
     private final @Nullable Reclaimer reclaimer;
+
+    private final @Nullable LogReclaimer logReclaimer;
 
     /** Writes that fit use this again, since fresh pages cost more than the copy into them. */
     private final org.rocksdb.WriteBatch keptBatch;
@@ -86,6 +88,7 @@ final class Database implements AutoCloseable {
         reclaimer = writable && kind == StoreKind.TABLES
                 ? new Reclaimer(families, options.options().writeBufferSize())
                 : null;
+        logReclaimer = writable && kind == StoreKind.LOG ? new LogReclaimer(families) : null;
         largeValues = kind == StoreKind.LOG ? new LargeValues(home) : null;
         keptBatch = new org.rocksdb.WriteBatch(writable ? KEPT_BATCH_BYTES : 0);
     }
@@ -237,15 +240,19 @@ final class Database implements AutoCloseable {
         // A write that fits the redo log takes one flush there, and would take two this way.
         boolean isLarge = takesOutLargeValues && encodedBytes(batches) > RedoLog.LARGEST_RECORD;
         writeAsTheyAre(isLarge ? List.of(largeValues.takeFrom(batches)) : batches, sync);
-        if (deletesARange(batches) && mayDeleteFiles()) {
+        List<WriteBatch.DeleteRange> cuts = deletedRanges(batches);
+        if (!cuts.isEmpty() && mayDeleteFiles()) {
             giveUp(largeValues, new LogCuts(rocks, largeValues).emptied(), new WriteBatch());
+            cuts.forEach(Objects.requireNonNull(logReclaimer)::onCut);
         }
     }
 
-    private static boolean deletesARange(List<WriteBatch> batches) {
+    private static List<WriteBatch.DeleteRange> deletedRanges(List<WriteBatch> batches) {
         return batches.stream()
                 .flatMap(batch -> batch.changes().stream())
-                .anyMatch(WriteBatch.DeleteRange.class::isInstance);
+                .filter(WriteBatch.DeleteRange.class::isInstance)
+                .map(WriteBatch.DeleteRange.class::cast)
+                .toList();
     }
 
     private boolean mayDeleteFiles() {
@@ -670,6 +677,9 @@ final class Database implements AutoCloseable {
         // A second call, after one that failed, must not touch a freed handle.
         if (reclaimer != null && rocks.isOwningHandle()) {
             reclaimer.close();
+        }
+        if (logReclaimer != null && rocks.isOwningHandle()) {
+            logReclaimer.close();
         }
         snapshots.forEach(this::release);
         keptBatch.close();

@@ -174,7 +174,7 @@ final class Reclaimer implements AutoCloseable {
         }
     }
 
-    private static void merge(RocksDB rocks, ColumnFamilyHandle family, byte @Nullable [] from, byte @Nullable [] to)
+    static void merge(RocksDB rocks, ColumnFamilyHandle family, byte @Nullable [] from, byte @Nullable [] to)
             throws RocksDBException {
         try (CompactRangeOptions how = new CompactRangeOptions()) {
             // Otherwise a file that holds only deletes may be moved to the last level as it is.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.ports.WriteBatch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +36,24 @@ class LogSpaceTest {
         assertThat(blobBytes()).isBetween((long) KEPT * ENTRY_BYTES / 2, (long) WRITTEN * ENTRY_BYTES / 2);
     }
 
+    @Test
+    void aCutGivesItsRoomBackThoughNothingMoreIsWritten() throws IOException, InterruptedException {
+        try (DrivenStore log = new DrivenStore(data, StoreKind.LOG)) {
+            for (int index = 0; index < 8 * KEPT; index++) {
+                log.write(new WriteBatch().put(entryKey(index), new byte[ENTRY_BYTES]), false);
+            }
+            log.write(new WriteBatch().deleteRange(entryKey(0), entryKey(7 * KEPT)), false);
+
+            long most = 2L * KEPT * ENTRY_BYTES;
+            for (int waits = 0; waits < 600 && blobBytes() > most; waits++) {
+                Thread.sleep(100);
+            }
+            assertThat(blobBytes()).isLessThanOrEqualTo(most);
+            assertThat(log.scan("entry", "f", WRITTEN, Integer.MAX_VALUE).rows())
+                    .hasSize(KEPT);
+        }
+    }
+
     private static byte[] entryKey(int index) {
         return bytes("entry" + (1_000_000 + index));
     }
@@ -44,7 +61,7 @@ class LogSpaceTest {
     private long blobBytes() throws IOException {
         long bytes = 0;
         for (Path file : Folders.list(data.resolve("log/current"))) {
-            bytes += file.toString().endsWith(".blob") ? Files.size(file) : 0;
+            bytes += file.toString().endsWith(".blob") ? file.toFile().length() : 0;
         }
         return bytes;
     }
