@@ -16,6 +16,28 @@ export const home = process.env.TWINLOG_HOME ?? assert.fail("TWINLOG_HOME is not
 
 const PATIENCE_MS = 120_000;
 
+/** For so long after a fault, a broker may say that it is unavailable. At any other time that fails the test. */
+const RECOVERY_MS = 30_000;
+
+let lastFaultAt = -Infinity;
+const noteFault = () => (lastFaultAt = Date.now());
+
+/**
+ * Tries again while the server is unavailable, as a device does.
+ * @template T
+ * @param {() => Promise<T>} connect
+ * @param {boolean} mayBeRefused
+ */
+export async function whileUnavailable(connect, mayBeRefused = Date.now() - lastFaultAt < RECOVERY_MS) {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(10)) {
+    try {
+      return await connect();
+    } catch (error) {
+      if (/** @type {{ code?: number }} */ (error).code !== 3 || !mayBeRefused || Date.now() > deadline) throw error;
+    }
+  }
+}
+
 /**
  * Waits for a condition, with patience enough for a crowded machine.
  * @param {() => unknown} holds
@@ -105,6 +127,7 @@ export class Program {
       return await action();
     } finally {
       process.kill(group, "SIGCONT");
+      noteFault();
     }
   }
 
@@ -113,6 +136,7 @@ export class Program {
     if (this.hasEnded || !this.child.pid) return;
     process.kill(-this.child.pid, signal);
     await once(this.child, "exit");
+    noteFault();
   }
 }
 
@@ -134,7 +158,9 @@ export class Site {
 
   /** @param {number} nodes */
   async up(nodes) {
-    this.#env.TWINLOG_CONNECT = /^--connect (.*)/m.exec(await this.cluster(`up --nodes ${nodes}`))?.[1];
+    this.#env.TWINLOG_CONNECT = /^--connect (.*)/m.exec(
+      await this.twinlog(`cluster up --nodes ${nodes} --dir cluster`),
+    )?.[1];
   }
 
   /** Puts a restored cluster in the place of one with a single node. @param {string} backup */
@@ -147,7 +173,7 @@ export class Site {
 
   /** @param {string} words */
   cluster(words) {
-    return this.twinlog(`cluster ${words} --dir cluster`);
+    return this.twinlog(`cluster ${words} --dir cluster`).finally(noteFault);
   }
 
   /** @param {string} words */
@@ -217,16 +243,8 @@ export class Site {
     return Object.assign(client, { received, hadSession: connack.sessionPresent });
   }
 
-  /** Tries again while the server is unavailable, as a device does. @type {Site["connect"]} */
-  connectPatiently = async (...words) => {
-    for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(10)) {
-      try {
-        return await this.connect(...words);
-      } catch (error) {
-        if (/** @type {{ code?: number }} */ (error).code !== 3 || Date.now() > deadline) throw error;
-      }
-    }
-  };
+  /** Outlasts the refusals that follow a fault. @type {Site["connect"]} */
+  connectPatiently = (...words) => whileUnavailable(() => this.connect(...words));
 
   async close() {
     await Promise.all(this.#cleanUps.map((cleanUp) => cleanUp()));

@@ -4,7 +4,7 @@ import { createInterface } from "node:readline";
 import { after, before, describe, test } from "node:test";
 import { Aedes } from "aedes";
 import { useTwinlog } from "../aedes/src/index.js";
-import { freePort, Site, until } from "./harness.js";
+import { freePort, Site, until, whileUnavailable } from "./harness.js";
 
 describe("A session on Aedes that a clean start elsewhere has ended is not resumed", { timeout: 600_000 }, () => {
   const site = new Site();
@@ -30,7 +30,8 @@ describe("A session on Aedes that a clean start elsewhere has ended is not resum
     return port;
   }
 
-  const connect = site.connectPatiently;
+  /** These brokers wait only a second for their agents. @type {Site["connect"]} */
+  const connect = (...words) => whileUnavailable(() => site.connect(...words), true);
 
   /** @param {string} clientId */
   async function resumes(clientId) {

@@ -61,6 +61,42 @@ describe("With the adapter, Aedes", { timeout: 600_000 }, () => {
     assert.deepEqual((await heard("news")).sort(), ["news/quick ", "news/slow "]);
   });
 
+  for (const [kind, topicOf, isRetained] of /** @type {[string, (n: number) => string, (n: number) => boolean][]} */ ([
+    ["on one topic", () => "news/slow", () => false],
+    ["though only some are retained", () => "news/slow", (n) => n % 2 === 0],
+    ["though only some are queued for others", (n) => (n % 2 === 0 ? "news/slow" : "news/quick"), () => false],
+  ])) {
+    test(`delivers a client's messages in their order, ${kind}`, async (t) => {
+      const broker = await startBroker(t, { persistence: inRedis(await site.startRedis()) });
+      const sleeper = await site.connectPatiently(broker.port, "sleeper", { clean: false });
+      await sleeper.subscribeAsync("news/slow", { qos: 1 });
+      await sleeper.endAsync();
+      const reader = await site.connectPatiently(broker.port, "reader");
+      await reader.subscribeAsync("news/#");
+      const sender = await site.connectPatiently(broker.port, "sender");
+      const numbers = Array.from({ length: 100 }, (_, n) => n);
+      for (const n of numbers) sender.publish(topicOf(n), `${n}`, { qos: 1, retain: isRetained(n) });
+      await until(() => reader.received.length === numbers.length);
+      assert.deepEqual(
+        reader.received,
+        numbers.map((n) => `${topicOf(n)} ${n}`),
+      );
+    });
+  }
+
+  test("holds no message back behind one that its store has failed on", async (t) => {
+    const broker = await startBroker(t);
+    const heard = await monitor(broker, "news/#");
+    broker.on("error", () => {});
+    const sender = { id: "sender" };
+    for (const method of ["outgoingEnqueueCombi", "subscriptionsByTopic"]) {
+      t.mock.method(broker.persistence, method, () => Promise.reject(new Error("the store has failed")), { times: 1 });
+      broker.publish({ topic: "news/lost", payload: "", qos: 1 }, sender, () => {});
+      await broker.send({ topic: "news/next", payload: method, qos: 0 }, sender);
+    }
+    assert.deepEqual(await heard("news"), ["news/next outgoingEnqueueCombi", "news/next subscriptionsByTopic"]);
+  });
+
   test("delivers a message once, though another is published between two filters that it matches", async (t) => {
     const broker = await startBroker(t, {
       authorizeForward(_, packet) {

@@ -411,8 +411,8 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
   });
 
   for (const name of ["memory", "redis", "redis-12"]) {
-    test(`is heard on ${name}, though that has kept a number of a session that it was told it lacks`, async () => {
-      const id = `forgetful-${name}`;
+    test(`is told of its session on ${name} for as long as that has an open number`, async () => {
+      const id = `bare-${name}`;
       const heard = await listen(id, name);
       const first = await RawDevice.connect(brokers[name].port, id);
       await first.publish(id, "same");
@@ -421,10 +421,41 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
       // As after a broker that was killed.
       if (name !== "memory") await site.twinlog(`update mqtt_sessions client=${id} receipts=`);
       const second = await RawDevice.connect(brokers[name].port, id);
-      assert.equal(second.hadSession, false);
+      await second.publish(id, "same", true);
+      await second.release();
+      const third = await RawDevice.connect(brokers[name].port, id);
+      await third.publish(id, "same", true);
+      assert.deepEqual([second.hadSession, third.hadSession, await heard()], [true, false, ["same", "same"]]);
+    });
+
+    test(`has a message delivered once on ${name} that it repeats without DUP after going on`, async () => {
+      const id = `belated-${name}`;
+      const heard = await listen(id, name);
+      const first = await RawDevice.connect(brokers[name].port, id);
+      for (const number of [1, 2]) await first.publish(id, `${number}`, false, number);
+      const second = await RawDevice.connect(brokers[name].port, id);
       await goOn(second);
-      await (await RawDevice.connect(brokers[name].port, id)).publish(id, "same", true);
-      assert.deepEqual(await heard(), ["same", "same"]);
+      await second.publish(id, "1");
+      await goOn(second);
+      await (await RawDevice.connect(brokers[name].port, id)).publish(id, "2", false, 2);
+      assert.deepEqual(await heard(), ["1", "2"]);
+    });
+
+    test(`gets no message again on ${name} whose exchange overlapped another`, async () => {
+      const id = `overlapping-${name}`;
+      const first = await RawDevice.connect(brokers[name].port, id);
+      await first.subscribe(id);
+      for (const text of ["one", "two", "three"]) await send(name, id, text);
+      const numbers = [];
+      while (numbers.length < 3) numbers.push((await first.next("publish")).messageId);
+      for (const messageId of numbers) await first.ask({ cmd: "pubrec", messageId }, "pubrel");
+      const second = await RawDevice.connect(brokers[name].port, id);
+      for (const messageId of numbers) assert.equal((await second.next("pubrel")).messageId, messageId);
+      for (const messageId of numbers) second.send({ cmd: "pubcomp", messageId });
+      await until(
+        async () => (await Readable.from(brokers[name].persistence.outgoingStream({ id })).toArray()).length === 0,
+      );
+      assert.deepEqual([second.unread, await heardBy(await resume(name, id))], [[], []]);
     });
   }
 
@@ -514,12 +545,10 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     });
   }
 
-  test("has a message delivered once that it repeats without DUP after going on", { todo: "a known bug" }, async () => {
-    const heard = await listen("belated", "memory");
-    await (await RawDevice.connect(brokers.memory.port, "belated")).publish("belated", "once");
-    const second = await RawDevice.connect(brokers.memory.port, "belated");
-    await goOn(second);
-    await second.publish("belated", "once");
+  test("has a message delivered once that it repeats without DUP elsewhere", { todo: "a known bug" }, async () => {
+    const heard = await listen("unflagged", "memory", "other");
+    await (await RawDevice.connect(brokers.memory.port, "unflagged")).publish("unflagged", "once");
+    await (await RawDevice.connect(brokers.other.port, "unflagged")).publish("unflagged", "once");
     assert.deepEqual(await heard(), ["once"]);
   });
 

@@ -73,12 +73,16 @@ describe("A session that Aedes stored without the adapter", { timeout: 600_000 }
     await site.close();
   });
 
-  test("is stamped as its broker joins, and goes to nobody until the operator names its heir", async () => {
+  test("is stamped as its broker joins, which refuses nobody elsewhere, and goes to nobody until the operator names its heir", async () => {
     const broker = await startPlain(await site.startRedis());
     const fleet = Array.from({ length: 400 }, (_, number) => `${number}`.padEnd(200, "x"));
     await Promise.all(fleet.map((id) => broker.persistence.addSubscriptions({ id }, [{ topic: "news", qos: 1 }])));
     await store(broker, "pump");
-    await adapt(broker, "listed");
+    let isListed = false;
+    const joining = adapt(broker, "listed").finally(() => (isListed = true));
+    for (let number = 0; !isListed; number++)
+      await (await site.connect(other.port, `meanwhile-${number}`, { clean: number % 2 === 0 })).endAsync();
+    await joining;
     for (const id of fleet) assert.equal((await stampsOf(broker.persistence, id)).length, 1);
     for (const user of ["ada", "bob"]) await assertRefused([broker, other], "pump", user);
     await site.twinlog("sessions assign --user ada --prefix pump");

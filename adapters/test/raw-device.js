@@ -1,6 +1,6 @@
 import { connect } from "node:net";
 import mqttPacket from "mqtt-packet";
-import { until } from "./harness.js";
+import { until, whileUnavailable } from "./harness.js";
 
 /** A device with a lasting session, which sends only what it is told to. */
 export class RawDevice {
@@ -17,14 +17,15 @@ export class RawDevice {
       .on("error", () => {});
   }
 
-  /** Tries again while the server is unavailable. @type {(port: number, clientId: string) => Promise<RawDevice>} */
-  static async connect(port, clientId) {
-    const device = new RawDevice(port);
-    const login = { clientId, clean: false, username: "ada", password: Buffer.from("key"), keepalive: 0 };
-    const { returnCode, sessionPresent } = await device.ask({ cmd: "connect", ...login }, "connack");
-    if (returnCode === 3) return RawDevice.connect(port, clientId);
-    if (returnCode !== 0) throw new Error(`CONNACK ${returnCode}`);
-    return Object.assign(device, { hadSession: sessionPresent });
+  /** Outlasts the refusals that follow a fault. @type {(port: number, clientId: string) => Promise<RawDevice>} */
+  static connect(port, clientId) {
+    return whileUnavailable(async () => {
+      const device = new RawDevice(port);
+      const login = { clientId, clean: false, username: "ada", password: Buffer.from("key"), keepalive: 0 };
+      const { returnCode: code, sessionPresent } = await device.ask({ cmd: "connect", ...login }, "connack");
+      if (code !== 0) throw Object.assign(new Error(`CONNACK ${code}`), { code });
+      return Object.assign(device, { hadSession: sessionPresent });
+    });
   }
 
   /** @param {any} packet */

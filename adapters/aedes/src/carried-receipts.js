@@ -1,16 +1,17 @@
 import { createHash } from "node:crypto";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
+import { announceBareSessions } from "./bare-sessions.js";
 import { Publications } from "./publications.js";
 import { connectionOf, numbersOf } from "./redis-connection.js";
 
 /**
+ * @import { Client } from "aedes"
  * @import { Broker } from "./admissions.js"
  * @import { Owner, Packet } from "./sessions.js"
  * @typedef {object} Book
  * @property {Map<number | undefined, string | undefined>} digests of the unreleased messages, by packet identifier
- * @property {Set<number | undefined>} unclaimed the inherited ones that the device has yet to send again
+ * @property {Set<number | undefined>} unclaimed those of an earlier session, which the device has yet to send again
  * @property {boolean} hasMovedOn whether the device has gone on without sending those
- * @property {Set<number | undefined>} [used] the numbers that it has used, while the store may have others that it has forgotten
  * @property {string} origin names the cluster's tables, and changes with a restore
  * @property {Set<Promise<unknown>>} hooks those that its messages are waiting for
  * @property {Set<Promise<unknown>>} calls those of the store that its messages are waiting for
@@ -28,13 +29,16 @@ const REPEATS_WITHIN_MS = 3000;
 const digestOf = ({ topic = "", payload = "" }) =>
   createHash("sha256").update(`${topic}\0`).update(payload).digest("hex").slice(0, 8);
 
+/** The digest and the origin of a message in the store. @param {Packet} stored */
+const labelsOf = (stored) => stored.clientId?.split(/ (.*)/) ?? [digestOf(stored)];
+
 /**
  * A device repeats a message of QoS 2 until it hears that it has arrived, and may do so at another broker. So each lasting session's
  * connection gets the receipts of the unreleased messages from Twinlog, and hands them back as it closes.
  */
 export class CarriedReceipts {
   #get;
-  #delete;
+  #announce;
   #redis;
   /** @type {WeakMap<Owner, Book>} */
   #books = new WeakMap();
@@ -48,7 +52,7 @@ export class CarriedReceipts {
     const [get, put] = [store.incomingGetPacket.bind(store), store.incomingStorePacket.bind(store)];
     const remove = store.incomingDelPacket.bind(store);
     this.#get = get;
-    this.#delete = remove;
+    this.#announce = announceBareSessions(broker);
     /** No store lists a session's numbers, and a broker that is killed hands none back. @type {(command: string, client: Owner, packet: Packet) => void} */
     const list = (command, client, { messageId = 0 }) => {
       if (redis && this.#books.has(client) && Object.keys(client.subscriptions ?? {}).length === 0)
@@ -58,7 +62,6 @@ export class CarriedReceipts {
     store.incomingGetPacket = (client, packet) => {
       const book = this.#books.get(client);
       book?.unclaimed.delete(packet.messageId);
-      book?.used?.add(packet.messageId);
       if (packet.cmd === "pubrel") book?.digests.delete(packet.messageId);
       if (!book || !this.#digests.has(packet)) return get(client, packet);
       const digest = this.#digests.get(packet);
@@ -66,7 +69,7 @@ export class CarriedReceipts {
       // Without DUP, the device may have been told of no session, and have begun its numbers again with an equal message.
       if (isOpen && packet.dup) return Promise.resolve(packet);
       const repeated = get(client, packet).then(async (stored) => {
-        const [storedDigest, origin] = stored.clientId?.split(/ (.*)/) ?? [digestOf(stored)];
+        const [storedDigest, origin] = labelsOf(stored);
         // Some clients set no DUP. They are believed while Twinlog too has the number open, unless a restore has brought it back.
         if (storedDigest === digest && (isOpen ? origin === book.origin : packet.dup && !stored.nl)) return stored;
         // That one was never published, or had been released when a paused broker stored it, or a restore has undone its end.
@@ -106,25 +109,27 @@ export class CarriedReceipts {
         done(error);
       });
     };
-    broker.on("connackSent", ({ sessionPresent }, client) => {
+    broker.on("connackSent", (_, client) => {
       const book = this.#books.get(client);
-      if (!book) return;
-      if (!sessionPresent && (redis || book.unclaimed.size > 0)) book.used = new Set();
-      if (book.used || book.unclaimed.size > 0) this.#watchForRepeats(client, book);
+      if (book && book.unclaimed.size > 0) this.#watchForRepeats(client, book);
     });
   }
 
   /**
-   * @param {Owner} client
+   * A device may forget its open messages only if it is told of no session. So it is not, while the store has one of them.
+   * @param {Client} client
    * @param {string} receipts as the agent gives them
    * @param {string} origin
+   * @param {boolean} mayBeBare whether it resumes a session that may have no subscription
    */
-  inherit(client, receipts, origin) {
+  async inherit(client, receipts, origin, mayBeBare) {
     const pairs = receipts ? receipts.split(",").map((receipt) => receipt.split(":")) : [];
     const digests = new Map(pairs.map(([number, digest]) => [Number(number), digest]));
+    /** @type {Set<number | undefined>} */
+    const unclaimed = new Set(digests.keys());
     this.#books.set(client, {
       digests,
-      unclaimed: new Set(digests.keys()),
+      unclaimed,
       hasMovedOn: false,
       origin,
       hooks: new Set(),
@@ -132,6 +137,16 @@ export class CarriedReceipts {
       deliveries: new Set(),
       isClosed: false,
     });
+    const listed = mayBeBare && this.#redis ? await this.#redis.call("smembers", numbersOf(client.id)) : [];
+    const numbers = new Set([...digests.keys(), .../** @type {string[]} */ (listed).map(Number)]);
+    const areStored = await Promise.all(
+      [...numbers].map(async (messageId) => {
+        const stored = await this.#get(client, { cmd: "publish", messageId }).catch(() => undefined);
+        if (stored && labelsOf(stored)[0] === digests.get(messageId)) unclaimed.delete(messageId);
+        return !!stored;
+      }),
+    );
+    if (areStored.includes(true)) this.#announce(client);
   }
 
   /**
@@ -180,7 +195,6 @@ export class CarriedReceipts {
    */
   #watchForRepeats(client, book) {
     let repeatedAt = performance.now();
-    let mustClear = !!book.used;
     /** The inherited numbers that the device has sent again, and has yet to release. @type {Set<number | undefined>} */
     const repeated = new Set();
     /** Some clients set no DUP. @param {Packet} packet */
@@ -195,34 +209,7 @@ export class CarriedReceipts {
     /** @type {any} */ (client)._parser.prependListener("packet", (/** @type {Packet} */ packet) => {
       if (isRepeat(packet)) repeatedAt = performance.now();
       book.hasMovedOn = performance.now() - repeatedAt >= REPEATS_WITHIN_MS;
-      if (!book.hasMovedOn || !mustClear) return;
-      mustClear = false;
-      track(book.calls, this.#clearForgotten(client, book));
     });
-  }
-
-  /**
-   * Aedes says that there is no session whenever there is no subscription, and keeps the numbers all the same. This moves those that
-   * the device has not used since from the store to the book, where they end with the connection.
-   * @param {Owner} client
-   * @param {Book} book
-   */
-  async #clearForgotten(client, book) {
-    try {
-      const listed = /** @type {string[]} */ ((await this.#redis?.call("smembers", numbersOf(client.id))) ?? []);
-      for (const messageId of new Set([...book.unclaimed, ...listed.map(Number)])) {
-        const stored = await this.#get(client, { cmd: "publish", messageId }).catch(() => undefined);
-        if (book.used?.has(messageId)) continue;
-        if (stored && !stored.nl && !book.digests.has(messageId)) {
-          book.digests.set(messageId, stored.clientId?.split(" ")[0] ?? digestOf(stored));
-          book.unclaimed.add(messageId);
-        }
-        const unlisted = this.#redis?.call("srem", numbersOf(client.id), Number(messageId));
-        await Promise.all([unlisted, stored && this.#delete(client, { messageId })]);
-      }
-    } finally {
-      book.used = undefined;
-    }
   }
 
   /**

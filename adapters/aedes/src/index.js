@@ -1,5 +1,6 @@
 import { Admissions } from "./admissions.js";
 import { Agent } from "./agent.js";
+import { keepEachClientsOrder } from "./message-order.js";
 import { deliverOvertakenMessages } from "./overtaken-messages.js";
 import { hideStamps } from "./sessions.js";
 import { RESERVED_ID } from "./stored-topics.js";
@@ -47,6 +48,7 @@ export function useTwinlog(broker, options) {
   const { preConnect, authenticate, authorizePublish, authorizeSubscribe, authorizeForward } = broker;
   const { rights } = admissions;
   hideStamps(/** @type {Broker} */ (broker).persistence);
+  keepEachClientsOrder(/** @type {Broker} */ (broker));
   const close = broker.close.bind(broker);
   /** @type {Promise<void> | undefined} */
   let stopping;

@@ -8,6 +8,13 @@ import { sentOf } from "./redis-connection.js";
  */
 
 /**
+ * The store in memory tells packets apart by their counts, so it would take one PUBREL for another, and keep the second message.
+ * No message has a count below zero.
+ * @param {Packet} release
+ */
+const counted = (release) => ({ ...release, brokerCounter: release.brokerCounter ?? -Number(release.messageId) });
+
+/**
  * Notes the queued messages that have been sent with QoS 2, until their PUBREC. A store cannot say: it keeps the QoS that a message was
  * published with, or has one copy for all subscribers.
  */
@@ -28,7 +35,8 @@ export class SentMessages {
     this.#redis = redis;
     const update = store.outgoingUpdate.bind(store);
     store.outgoingUpdate = (client, packet, ...rest) => {
-      if (packet.cmd === "pubrel") return update(client, packet, ...rest).then(() => this.#delete(client, packet));
+      if (packet.cmd === "pubrel")
+        return update(client, redis ? packet : counted(packet), ...rest).then(() => this.#delete(client, packet));
       if (packet.qos !== 2 || client.closed !== false) return update(client, packet, ...rest);
       const noted = this.#add(client, packet);
       return noted

@@ -88,7 +88,7 @@ export function hideStamps(store) {
 export const isStamp = (topic) => topic.startsWith(STAMP) || topic.startsWith(FIRST_STAMP);
 
 /** Whether it is one of the adapter's notes in a session. @param {string} topic */
-const isHidden = (topic) => isStamp(topic) || topic === BACKLOG;
+export const isHidden = (topic) => isStamp(topic) || topic === BACKLOG;
 
 /** @param {string[]} topics */
 export const stampsIn = (topics) =>

@@ -3,7 +3,7 @@ import { CarriedReceipts } from "./carried-receipts.js";
 import { requireWanted } from "./held-packets.js";
 import { OlderSessions } from "./older-sessions.js";
 import { SessionWrites } from "./session-writes.js";
-import { brokersOf, hasQueue, hasSession, isStamp, joinStore, stampsIn, stampsOf } from "./sessions.js";
+import { brokersOf, hasQueue, hasSession, isHidden, isStamp, joinStore, stampsIn, stampsOf } from "./sessions.js";
 import { StoredClients } from "./stored-clients.js";
 import { BACKLOG, topicsOf } from "./stored-topics.js";
 import { Turns } from "./turns.js";
@@ -110,7 +110,7 @@ export class StoredSessions {
     }
     const { receipts } = await this.#agent.request({ op: "record", connection: connection.id, brokers });
     connection.receipts = receipts;
-    if (!client.clean) this.receipts.inherit(client, receipts, origin);
+    if (!client.clean) await this.receipts.inherit(client, receipts, origin, !!stamp && topics.every(isHidden));
     // Aedes would end it outside the turn, and so perhaps just before it gets a stamp.
     else if (unstamped && !isEnded) await writes.discard(id, "", requireStillWanted);
     return isEnded ? "" : stamp;
