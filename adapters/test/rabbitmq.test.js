@@ -116,6 +116,14 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     await bystander.publishAsync("alive", "", { qos: 1 });
   });
 
+  test("a client ID may be longer than a request to RabbitMQ", { todo: "a known bug" }, async () => {
+    await site.connect(port, "x".repeat(9000));
+  });
+
+  test("a client ID may have 2,500 bytes of any kind", async () => {
+    await site.connect(port, "é".repeat(1250));
+  });
+
   test("a device has its own topics, and no others", async () => {
     const watcher = await site.connect(port, "watcher");
     await watcher.subscribeAsync("#", { qos: 1 });
@@ -395,11 +403,16 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     await (await amqp.connect({ ...address, port: amqpPort, username: "slow", password: "another" })).close();
   });
 
-  test("a loss closes the connections that RabbitMQ has yet to list, as from its release 4.3", async (t) => {
-    let isBehind = true;
+  /**
+   * Starts the agent with a relay before the management interface, until the test ends.
+   * @param {import("node:test").TestContext} t
+   * @param {(path: string) => string | undefined} listFor what to ask in place of a list of connections, or nothing for an empty list
+   */
+  async function startAgentWithRelay(t, listFor) {
     const relay = createHttpServer((asked, answer) => {
-      if (isBehind && asked.url?.startsWith("/api/connections?")) return void answer.end("[]");
-      const { url: path, method, headers } = asked;
+      const { url = "", method, headers } = asked;
+      const path = url.startsWith("/api/connections?") ? listFor(url) : url;
+      if (!path) return void answer.end("[]");
       const passed = request({ host: "127.0.0.1", port: managementPort, path, method, headers }, (given) =>
         given.pipe(answer.writeHead(Number(given.statusCode))),
       );
@@ -410,10 +423,35 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
       relay.close().closeAllConnections();
       await startAgent();
     });
+    await once(relay, "listening");
+    await startAgent(/** @type {any} */ (relay.address()).port);
+  }
+
+  test("without statistics, a ban closes the connections of its device's user", async (t) => {
+    const [old, spared] = [await connectNewUser("blank-old"), await connectNewUser("blank-spared")];
+    const shared = await connectNewUser("blank-shared");
+    await agent.stop();
+    await startAgentWithRelay(t, () => "/api/connections?disable_stats=true&columns=name,user,vhost");
+    await site.twinlog("devices ban blank-old");
+    await until(() => !old.connected);
+    const sibling = await site.connect(port, "blank-sibling", { username: "blank-old" });
+    const young = await connectNewUser("blank-young");
+    await site.twinlog("update mqtt_last_users client=blank-shared vhost=/ user=cat");
+    await site.twinlog("devices ban blank-shared");
+    await site.twinlog("devices ban blank-young");
+    await until(() => !young.connected);
+    for (const device of [spared, sibling]) await device.subscribeAsync("last");
+    await t.test("also if another user has had the ID elsewhere since", { todo: "a known bug" }, () =>
+      assert.rejects(shared.subscribeAsync("last")),
+    );
+  });
+
+  test("a loss closes the connections that RabbitMQ has yet to list, as from its release 4.3", async (t) => {
+    let isBehind = true;
     const beforeTheStart = await connectNewUser("unlisted-early");
     await agent.stop();
     await site.twinlog("users disable unlisted-early");
-    await startAgent(/** @type {any} */ (relay.address()).port);
+    await startAgentWithRelay(t, (path) => (isBehind ? undefined : path));
     const device = await connectNewUser("unlisted");
     await site.twinlog("users disable unlisted");
     await until(() => !device.connected);
@@ -494,10 +532,23 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
 
   test("nor is it resumed if it may be forbidden", async () => {
     await leaveUnlistableSession("hidden");
+    await (await site.connect(port, "to-hidden")).publishAsync("last", "kept", { qos: 1 });
     await site.twinlog("put mqtt_policies subject=user:hidden subscribe=last");
     await assert.rejects(site.connect(port, "hidden", { username: "hidden", clean: false }), { code: 4 });
     await manage("DELETE", "queues/%2F/mqtt-subscription-hiddenqos1");
     await site.connect(port, "hidden", { username: "hidden", clean: false });
+  });
+
+  test("but it ends if it has no messages, and its device begins another", async () => {
+    await leaveUnlistableSession("drained");
+    await site.twinlog("put mqtt_policies subject=user:drained subscribe=last");
+    await assert.rejects(site.connect(port, "drained", { username: "bob", clean: false }), { code: 4 });
+    assert.equal((await manage("GET", "queues/%2F/mqtt-subscription-drainedqos1?disable_stats=true")).status, 200);
+    const device = await site.connect(port, "drained", { username: "drained", clean: false });
+    assert.equal(device.hadSession, false);
+    await device.subscribeAsync("last", { qos: 1 });
+    await device.endAsync();
+    assert.deepEqual(await receivedBy("drained", ["door/a~b"]), ["last 7"]);
   });
 
   test("nor does its own session lock its device out after a loss", { todo: "a known bug" }, async (t) => {

@@ -30,11 +30,15 @@ record RabbitMqIds(
             Rights.Topics allowed =
                     sessions.allowedIn(session, topics.user(use.user()).join(), rights);
             if (!session.unlistable().isEmpty() && !hasAllItMayHave(use, allowed)) {
-                return explained(NO, use, IS_STUCK).join();
+                boolean isItsOwn = login.claimant().isEntitled() || session.isStampedFor(use.user());
+                return (isItsOwn && sessions.endIfIdle(session))
+                        ? record(use, login, session).join()
+                        : explained(NO, use, IS_STUCK).join();
             } else if (!record(use, login, session).join()) {
                 return false;
             } else if (!sessions.removeForbidden(session, allowed)) {
-                return explained(NO, use, IS_STUCK).join();
+                return sessions.endIfIdle(session)
+                        || explained(NO, use, IS_STUCK).join();
             }
             sessions.stamp(session, use.user());
             return true;

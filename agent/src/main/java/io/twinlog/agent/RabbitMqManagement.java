@@ -122,18 +122,25 @@ final class RabbitMqManagement {
                 "connections/username/" + escape(name), row -> row.path("name").asText()));
     }
 
-    /** @param device null unless it speaks MQTT */
-    record Described(String name, RabbitMqLogins.@Nullable Device device) {}
+    /**
+     * @param device null unless it is known to speak MQTT
+     * @param isBlank whether RabbitMQ says neither its protocol nor its client ID, as when its statistics are off
+     */
+    record Described(String name, Connected connected, RabbitMqLogins.@Nullable Device device, boolean isBlank) {}
 
-    /** The connections that have statistics. */
+    /** The connections that have statistics, or all if those are off. */
     List<Described> described() {
-        return list("connections?columns=name,user,protocol,client_properties.client_id", row -> {
+        return list("connections?columns=name,user,vhost,protocol,client_properties.client_id", row -> {
             String client = row.at("/client_properties/client_id").textValue();
+            String protocol = row.path("protocol").textValue();
+            String itsUser = row.path("user").asText();
             return new Described(
                     row.path("name").asText(),
-                    client == null || !row.path("protocol").asText("MQTT").contains("MQTT")
+                    new Connected(itsUser, row.path("vhost").asText()),
+                    client == null || (protocol != null && !protocol.contains("MQTT"))
                             ? null
-                            : new RabbitMqLogins.Device(row.path("user").asText(), client));
+                            : new RabbitMqLogins.Device(itsUser, client),
+                    client == null && protocol == null);
         });
     }
 
@@ -157,6 +164,12 @@ final class RabbitMqManagement {
                 Set.of(NOT_FOUND),
                 answer -> answer.statusCode() != NOT_FOUND
                         && queueIn(JSON.readTree(answer.body())).isLasting());
+    }
+
+    /** Gives whether it is gone. It stays if it has a message or a consumer, or is of a kind that RabbitMQ cannot delete on those terms. */
+    boolean deleteIfIdle(String vhost, String queue) {
+        String path = "queues/" + escape(vhost) + "/" + escape(queue) + "?if-empty=true&if-unused=true";
+        return call("DELETE", path, "", Set.of(BAD_REQUEST, HAS_CRASHED), HttpResponse::statusCode) / 100 == 2;
     }
 
     private static Queue queueIn(JsonNode row) {

@@ -39,6 +39,19 @@ record RabbitMqSessions(RabbitMqManagement management, RabbitMqTopics topics, St
                 .isPresent();
     }
 
+    /** Ends a session that has one queue and no message. Of two queues only one might go, and the device would be told that all is there. */
+    boolean endIfIdle(RabbitMqSession session) {
+        List<String> queues = lastingAmong(session.vhost(), MqttQueues.ofSubscriptions(session.client()).stream())
+                .toList();
+        boolean hasEnded = queues.size() == 1 && management.deleteIfIdle(session.vhost(), queues.getFirst());
+        if (hasEnded) {
+            LOG.info(
+                    "The session of {} has ended. It had no messages, and may have had a forbidden subscription that RabbitMQ cannot remove",
+                    Failure.quote(session.client()));
+        }
+        return hasEnded;
+    }
+
     /** Takes out what its user may not have. It says whether all that RabbitMQ shows of that is gone. */
     boolean removeForbidden(RabbitMqSession session, Rights.Topics allowed) {
         boolean isClean = true;

@@ -11,10 +11,13 @@ import java.util.Objects;
 final class TicketRenewal {
     static final int STEPS_OF_A_ROUND = 600;
 
-    /** After a switch of sites it waits a little for the watch on the users, and then takes so many steps at a time. */
+    /** After a switch of sites it waits a little for the watch on the users, and then takes at least so many steps at a time. */
     static final int STEPS_BEFORE_A_QUICK_ROUND = 3;
 
     static final int QUICK_PACE = 20;
+
+    /** A round that is smaller than half a minute of these ends sooner. */
+    static final int QUICK_TICKETS_OF_A_STEP = 3000;
 
     private final OpenConnections connections;
     private List<String> round = List.of();
@@ -30,8 +33,11 @@ final class TicketRenewal {
     void onEpoch(long epoch) {
         if (generation >= 0 && generation != Generations.of(epoch)) {
             round = connections.ids();
-            pace = QUICK_PACE;
-            step = -STEPS_BEFORE_A_QUICK_ROUND * QUICK_PACE;
+            pace = Math.clamp(
+                    STEPS_OF_A_ROUND * QUICK_TICKETS_OF_A_STEP / Math.max(1, round.size()),
+                    QUICK_PACE,
+                    STEPS_OF_A_ROUND);
+            step = -STEPS_BEFORE_A_QUICK_ROUND * (long) pace;
         }
         generation = Generations.of(epoch);
     }
@@ -43,7 +49,7 @@ final class TicketRenewal {
                 .filter(Objects::nonNull)
                 .forEach(OpenConnections.Holder::onChanged);
         step += pace;
-        if (step == STEPS_OF_A_ROUND) {
+        if (step >= STEPS_OF_A_ROUND) {
             step = 0;
             pace = 1;
             round = connections.ids();
@@ -51,6 +57,6 @@ final class TicketRenewal {
     }
 
     private int startOf(long part) {
-        return (int) (round.size() * Math.max(0, part) / STEPS_OF_A_ROUND);
+        return (int) (round.size() * (long) Math.clamp(part, 0, STEPS_OF_A_ROUND) / STEPS_OF_A_ROUND);
     }
 }

@@ -75,6 +75,11 @@ public final class Bans {
         return mentioned.containsKey(clientId);
     }
 
+    /** Those for which {@link #mention} is true. */
+    public Set<String> clientIds() {
+        return Set.copyOf(mentioned.keySet());
+    }
+
     public boolean cover(String clientId, Login login) {
         if (banned.isEmpty()) {
             return false;
