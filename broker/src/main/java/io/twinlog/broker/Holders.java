@@ -39,6 +39,11 @@ record Holders(
     static final Holders NONE =
             new Holders(Set.of(), Set.of(), Set.of(), null, false, null, null, CleanStarts.NONE, null);
 
+    static final String NO_BROKER = "\0";
+
+    /** As {@code last}, it says that the device has left every broker of the row. */
+    static final String NOWHERE = item(NO_BROKER);
+
     /** The last clean start that ended a session. */
     @Nullable
     Moment endedAt() {
@@ -90,7 +95,9 @@ record Holders(
 
     /** Whether a session began after all that a restored row knows, in the time that its backup lacks. */
     boolean predates(Moment began, History present) {
-        return !present.has(began) && (begunAt == null || begunAt.isBefore(began, present.cluster()));
+        return !present.has(began)
+                && !began.equals(Moment.BEFORE_ALL)
+                && (begunAt == null || begunAt.isBefore(began, present.cluster()));
     }
 
     /** Whether its device has connected since the last restore. Until then the ID may have gone to another user, in the time that the backup lacks. */

@@ -242,14 +242,24 @@ public final class Policies {
     private List<TopicPattern> patterns(Row row, TopicList list) {
         List<TopicPattern> patterns = new ArrayList<>();
         for (String text : list.in(row)) {
+            if (patterns.size() == MOST_TOPICS) {
+                warn(
+                        row,
+                        list,
+                        "it comes after the " + MOST_TOPICS + " topics that a list may have, as any later one does");
+                break;
+            }
             try {
                 patterns.add(TopicPattern.parse(text));
             } catch (IllegalArgumentException flaw) {
-                warnings.accept("An entry in the " + list.column + " of " + Failure.quote(row.getString("subject"))
-                        + " in " + table + (list.allows() ? " allows nothing: " : " denies everything: ")
-                        + flaw.getMessage());
+                warn(row, list, String.valueOf(flaw.getMessage()));
             }
         }
         return patterns;
+    }
+
+    private void warn(Row row, TopicList list, String flaw) {
+        warnings.accept("An entry in the " + list.column + " of " + Failure.quote(row.getString("subject")) + " in "
+                + table + (list.allows() ? " allows nothing: " : " denies everything: ") + flaw);
     }
 }

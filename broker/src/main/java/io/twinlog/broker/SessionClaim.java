@@ -238,7 +238,7 @@ public final class SessionClaim {
             return CompletableFuture.completedFuture(mustDropReceipts());
         }
         List<String> elsewhere = Stream.concat(row.lastBrokers().stream(), Stream.ofNullable(displacedOn))
-                .filter(other -> !other.equals(broker.name()))
+                .filter(other -> !other.equals(broker.name()) && !other.equals(Holders.NO_BROKER))
                 .distinct()
                 .toList();
         return mendingTables(turn.inherit(table.registry.lease(), receiptsInRow, receiptWrites, elsewhere));

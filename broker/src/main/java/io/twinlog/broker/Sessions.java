@@ -174,13 +174,17 @@ final class Sessions {
                 : Optional.empty();
     }
 
-    /** A restored mark that has no time, as those of release 0.6, would end the sessions that began after the backup too. */
+    /**
+     * A restored mark that has no time, as those of release 0.6, would end the sessions that began after the backup too. So its session
+     * is only outdated, and keeps its messages.
+     */
     static Holders holdersIn(Row row, long clusterId) {
         CleanStarts cleanStarts = CleanStarts.parse(Rows.text(row, "endedAt"));
         Set<String> current = items(row, "current");
         Set<String> stale = items(row, "stale");
         String last = lastIn(row, current);
         if (cleanStarts.isEmpty() && isRestored(row, clusterId)) {
+            last = last == null && current.isEmpty() && !stale.isEmpty() ? Holders.NOWHERE : last;
             current.addAll(stale);
             stale.clear();
         }

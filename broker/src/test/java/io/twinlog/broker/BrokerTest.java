@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -179,6 +180,24 @@ class BrokerTest {
         Rights rights = admit(broker("b1"), "pump", "ada").join().connection.rights();
 
         assertThat(List.of("c", "$c")).noneMatch(rights::mayPublish);
+    }
+
+    @Test
+    void aListThatAProgramHasWrittenPastItsLimitAllowsNoMore() {
+        String topics = IntStream.rangeClosed(1, 1001).mapToObj(i -> "t" + i).collect(Collectors.joining(","));
+        db.put(
+                policies.table(),
+                with("subject", "all")
+                        .and("publish", topics)
+                        .and("subscribe", "#")
+                        .and("denySubscribe", topics));
+
+        Rights rights = admit(broker("b1"), "pump", "ada").join().connection.rights();
+
+        assertThat(List.of("t1", "t1000", "t1001"))
+                .filteredOn(rights::mayPublish)
+                .containsExactly("t1", "t1000");
+        assertThat(List.of("t1001", "other")).noneMatch(rights::maySubscribe);
     }
 
     @Test
@@ -578,6 +597,22 @@ class BrokerTest {
         winner.release().join();
 
         assertThat(findsAStaleSession(back, false, true)).isFalse();
+    }
+
+    @Test
+    @KnownBug(journal = "a-restart-forgets-why-devices-left", failsWith = "the refusals that it tells of")
+    void aBrokerStillSaysWhyItRefusedADeviceAfterARestart() {
+        Broker first = broker("home");
+        assertThat(denial(admit(first, "pump", "nobody"))).contains(Reason.BAD_USER);
+        assertThat(first.endings().of("pump", null)).hasSize(1);
+        first.close();
+
+        Broker second = broker("home");
+        admit(second, "valve", "ada").join();
+
+        assertThat(second.endings().of("pump", null))
+                .as("the refusals that it tells of")
+                .hasSize(1);
     }
 
     @Test

@@ -655,7 +655,6 @@ class SessionsTest {
     }
 
     @Test
-    @KnownBug(journal = "a-restored-mark-of-0-6-ends-nothing", failsWith = "whether it is resumed")
     void aSessionThatRelease06HadEndedIsNotResumedAfterARestore() {
         Broker east = new Store("east").broker;
         db.put(
@@ -671,6 +670,9 @@ class SessionsTest {
         assertThat(!back.hasStaleSession() && !back.hasOutdatedSession())
                 .as("whether it is resumed")
                 .isFalse();
+        assertThat(back.hasOutdatedSession())
+                .as("whether its messages are kept")
+                .isTrue();
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.twinlog.broker.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +61,29 @@ class TopicsTest {
                 .isEqualTo(matchedBy(one).containsAll(matchedBy(other)));
         assertThat(TopicFilter.of(one).overlaps(TopicFilter.of(other)))
                 .isEqualTo(!Collections.disjoint(matchedBy(one), matchedBy(other)));
+    }
+
+    @Test
+    void aFilterOfManyLevelsTakesLittleMoreRoomThanItsText() {
+        String text = "a/".repeat(60_000);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        var unused = TopicFilter.of("loads/the/class");
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        TopicFilter filter = TopicFilter.of(text);
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(bytes).isLessThan(3L * text.length());
+        assertThat(filter.levels()).hasSize(60_001);
+    }
+
+    @Property(seed = "1")
+    void aFilterIsTheSameByItsTextAndByItsLevels(@ForAll("texts") String text) {
+        List<String> levels = List.of(text.split("/", -1));
+
+        assertThat(TopicFilter.of(text).levels()).isEqualTo(levels);
+        assertThat(new TopicFilter(levels)).isEqualTo(TopicFilter.of(text)).hasToString(text);
+        assertThat(new TopicFilter(List.of(text, text)).levels()).containsExactly(text, text);
     }
 
     @Property(seed = "1")
