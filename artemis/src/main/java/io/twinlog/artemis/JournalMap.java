@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.activemq.artemis.core.persistence.config.PersistedKeyValuePair;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
@@ -54,6 +55,12 @@ final class JournalMap {
 
     synchronized void putIfAbsent(String key, String value) {
         if (!values.containsKey(key)) {
+            put(key, value);
+        }
+    }
+
+    synchronized void putIf(String key, String value, BooleanSupplier isDue) {
+        if (isDue.getAsBoolean()) {
             put(key, value);
         }
     }

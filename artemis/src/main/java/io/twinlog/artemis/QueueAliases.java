@@ -123,6 +123,11 @@ final class QueueAliases {
         return given;
     }
 
+    /** For a filter as Artemis has it. */
+    static boolean isOfAGroup(String filter) {
+        return MQTTUtil.isSharedSubscription(filter.startsWith(SHARE + RESERVED) ? filterBehind(filter) : filter);
+    }
+
     private static String filterBehind(String alias) {
         return alias.startsWith(SHARE + OF_A_GROUP)
                 ? SHARE + alias.substring((SHARE + OF_A_GROUP).length())

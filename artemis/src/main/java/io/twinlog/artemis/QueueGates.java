@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.ActiveMQException;
@@ -19,7 +20,6 @@ import org.apache.activemq.artemis.core.postoffice.impl.LocalQueueBinding;
 import org.apache.activemq.artemis.core.postoffice.impl.PostOfficeImpl;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shuts queues to new messages, by a filter that matches nothing. Peers would go on choosing a disabled queue, which drops messages.
@@ -78,9 +78,25 @@ final class QueueGates {
     }
 
     /** The copies of shut queues that a plugin of 0.8.0 stored with their filters. Their pages have those too, so they cannot be opened. */
-    List<Queue> shutForGood() {
-        return all().filter(queue -> gates.get(keyOf(queue)) == null && isCopyOfAShutOne(queue.getQueueConfiguration()))
+    List<Queue> shutForGood(Predicate<Queue> isOfASession) {
+        return all().filter(queue -> isShutForGood(queue, isOfASession.test(queue)))
                 .toList();
+    }
+
+    /** @param isOfASession whether an MQTT session is known to have it. Otherwise its filter may be a selector that only looks shut */
+    boolean isShutForGood(Queue queue, boolean isOfASession) {
+        QueueConfiguration settings = queue.getQueueConfiguration();
+        return gates.get(keyOf(queue)) == null
+                && (isCopyOfAShutOne(settings)
+                        || (isOfASession
+                                && String.valueOf(settings.getFilterString()).startsWith(SHUT_BY_0_8)
+                                && isMadeByAPeer(server, settings)));
+    }
+
+    /** Whether it is shut, or has the filter of an MQTT subscription. */
+    boolean mayBeRetired(Queue queue) {
+        return isShut(queue)
+                || String.valueOf(Filter.toFilterString(queue.getFilter())).startsWith(OF_MQTT);
     }
 
     /** Empty unless it is the filter of a shut queue. */
@@ -94,17 +110,17 @@ final class QueueGates {
     }
 
     private boolean isCopyOfAShutOne(QueueConfiguration queue) {
-        return openFilterIn(String.valueOf(queue.getFilterString())).isPresent()
-                && mayBeOfAPeer(queue.getUser())
+        return openFilterIn(String.valueOf(queue.getFilterString())).isPresent() && isMadeByAPeer(server, queue);
+    }
+
+    /** Whether it may be a subscription's queue that a scale-down has made. Artemis records no maker if its security is off. */
+    static boolean isMadeByAPeer(ActiveMQServer server, QueueConfiguration queue) {
+        SimpleString maker = queue.getUser();
+        return (maker == null
+                        || maker.toString().equals(server.getConfiguration().getClusterUser()))
                 && queue.getRoutingType() == RoutingType.MULTICAST
                 && !queue.isConfigurationManaged()
                 && SubscriptionName.of(queue.getName()).isPresent();
-    }
-
-    /** Artemis records no queue's maker if its security is off. */
-    private boolean mayBeOfAPeer(@Nullable SimpleString maker) {
-        return maker == null
-                || maker.toString().equals(server.getConfiguration().getClusterUser());
     }
 
     /** A peer that scales down makes its queues here with their present filters. The copy gets the open one, and a gate. */
@@ -122,8 +138,7 @@ final class QueueGates {
         if (arriving.remove(queue.getName())) {
             try {
                 synchronized (server.getPostOffice()) {
-                    // Its backlog has yet to come, and the peer has set the late messages aside.
-                    shut(queue, NONE_LATE);
+                    shut(queue, server.getStorageManager().generateID());
                 }
             } catch (Exception failure) {
                 throw new ActiveMQException("the queue " + queue.getName() + " cannot be shut: " + failure);

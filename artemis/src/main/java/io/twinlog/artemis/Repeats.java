@@ -23,6 +23,7 @@ final class Repeats {
     private final Receipts receipts;
     private final LocalReceipts local;
     private final OpenExchanges open;
+    private final Runnable noteExpiry;
 
     /** The digests of the messages that Artemis has yet to answer, by their numbers. */
     private final Map<Integer, Integer> unanswered = new HashMap<>();
@@ -30,7 +31,11 @@ final class Repeats {
     /** Set by its CONNACK. */
     private OptionalLong acceptedAtNanos = OptionalLong.empty();
 
-    Repeats(Receipts receipts, LocalReceipts local, OpenExchanges open) {
+    private boolean hasNotedExpiry;
+
+    /** @param noteExpiry keeps the session's expiry for its open numbers */
+    Repeats(Receipts receipts, LocalReceipts local, OpenExchanges open, Runnable noteExpiry) {
+        this.noteExpiry = noteExpiry;
         this.open = open;
         this.local = local;
         this.receipts = receipts;
@@ -107,6 +112,7 @@ final class Repeats {
     synchronized void onWrite(Object packet) {
         if (packet instanceof MqttConnAckMessage) {
             acceptedAtNanos = OptionalLong.of(System.nanoTime());
+            noteExpiryOnce();
         } else if (packet instanceof MqttMessage answer
                 && answer.fixedHeader().messageType() == MqttMessageType.PUBREC
                 && answer.variableHeader() instanceof MqttMessageIdVariableHeader header) {
@@ -116,9 +122,23 @@ final class Repeats {
             boolean isRefusal = header instanceof MqttPubReplyMessageVariableHeader reply && reply.reasonCode() < 0;
             if (digest != null && !isRefusal) {
                 receipts.accepted(header.messageId(), digest);
+                noteExpiryOnce();
             }
             leaveIfAnswered();
         }
+    }
+
+    private void noteExpiryOnce() {
+        if (!hasNotedExpiry && !receipts.text().isEmpty()) {
+            hasNotedExpiry = true;
+            noteExpiry.run();
+        }
+    }
+
+    /** A DISCONNECT may have changed the expiry. */
+    synchronized void onEnd() {
+        hasNotedExpiry = false;
+        noteExpiryOnce();
     }
 
     synchronized boolean awaitsAnswers() {

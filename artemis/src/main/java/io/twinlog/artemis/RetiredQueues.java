@@ -21,7 +21,6 @@ import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.protocol.mqtt.PacketIdCorrelationKey;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
-import org.apache.activemq.artemis.core.server.ServerSession;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -94,7 +93,7 @@ final class RetiredQueues {
 
     /** Those from after the move, and those of QoS 2 that the device may have got, which its next session would take for new ones. */
     private Predicate<Message> unfitFor(MQTTSessionState session, Queue queue) {
-        long firstLate = gates.firstLate(queue).orElse(QueueGates.NONE_LATE);
+        Predicate<Message> isLate = lateFor(queue);
         MQTTStateManager manager = MQTTStateManager.getInstance(server);
         String clientId = session.getClientId();
         boolean mayHaveSome = manager.packetIdCorrelationExistsForClient(clientId)
@@ -103,12 +102,17 @@ final class RetiredQueues {
                         .map(session::getSubscriptionItem)
                         .anyMatch(
                                 its -> its != null && its.getSubscription().qualityOfService() == MqttQoS.EXACTLY_ONCE);
-        return message -> message.getMessageID() >= firstLate
+        return message -> isLate.test(message)
                 || (mayHaveSome
                         && isOfQos2(message)
                         && manager.getPacketIdCorrelation(
                                         clientId, PacketIdCorrelationKey.of(message.getMessageID(), queue.getName()))
                                 != null);
+    }
+
+    private Predicate<Message> lateFor(Queue queue) {
+        long firstLate = gates.firstLate(queue).orElse(QueueGates.NONE_LATE);
+        return message -> message.getMessageID() >= firstLate && !ScaleDowns.wasBrought(server, message);
     }
 
     /** As Artemis has it, a message of another protocol is. */
@@ -122,22 +126,10 @@ final class RetiredQueues {
         offers.remove(queue.getName());
     }
 
-    /** A peer that scales down puts its backlog in this broker's queues of the same names. Its new IDs must not make it late. */
-    void beforeSend(ServerSession session, Message message) throws ActiveMQException {
-        try {
-            for (Queue queue : ScaleDowns.targetsOf(server, session, message)) {
-                long firstLate = gates.firstLate(queue).orElse(QueueGates.NONE_LATE);
-                if (firstLate != QueueGates.NONE_LATE) {
-                    setAside(queue, earlier -> earlier.getMessageID() >= firstLate);
-                    synchronized (server.getPostOffice()) {
-                        if (gates.isShut(queue)) {
-                            gates.shut(queue, QueueGates.NONE_LATE);
-                        }
-                    }
-                }
-            }
-        } catch (Exception failure) {
-            throw new ActiveMQException("a retired queue cannot take a peer's backlog: " + failure);
+    /** For a queue that is in no stored session here. */
+    void setLateAside(Queue queue) throws Exception {
+        if (gates.isShut(queue)) {
+            setAside(queue, lateFor(queue));
         }
     }
 
@@ -204,13 +196,26 @@ final class RetiredQueues {
                 .flatMap(session -> queuesOf(session).stream())
                 .collect(Collectors.toSet());
         shut.stream().filter(queue -> !stored.contains(queue)).forEach(this::destroy);
-        for (Queue deaf : gates.shutForGood()) {
-            gates.shut(deaf, 0);
-            destroy(deaf);
+        for (Queue deaf : gates.shutForGood(stored::contains)) {
+            endAndSetAside(deaf);
         }
     }
 
-    private void destroy(Queue queue) {
+    /** For an MQTT session's queue. */
+    void endIfShutForGood(Queue queue) throws Exception {
+        if (gates.isShutForGood(queue, true)) {
+            endAndSetAside(queue);
+        }
+    }
+
+    private void endAndSetAside(Queue queue) throws Exception {
+        synchronized (server.getPostOffice()) {
+            gates.shut(queue, 0);
+        }
+        destroy(queue);
+    }
+
+    void destroy(Queue queue) {
         try {
             server.destroyQueue(queue.getName(), null, true, false);
         } catch (Exception failure) {

@@ -100,6 +100,14 @@ final class RoutingNames {
                 && subscriptionOf(queue.getName(), queue.getFilterString()).isEmpty();
     }
 
+    /** The client ID, if the queue has a session's usual name and mark. */
+    static Optional<String> sessionOf(Queue queue) {
+        return String.valueOf(Filter.toFilterString(queue.getFilter())).endsWith(OF_A_SESSION)
+                        && !queue.getName().startsWith(QueueAliases.RESERVED)
+                ? SubscriptionName.of(queue.getName()).map(SubscriptionName::owner)
+                : Optional.empty();
+    }
+
     private static String marked(QueueConfiguration queue, boolean isShared) {
         return queue.getFilterString() + (isShared ? OF_A_GROUP : OF_A_SESSION);
     }

@@ -1,14 +1,21 @@
 package io.twinlog.artemis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.cluster.ha.PrimaryOnlyPolicy;
 import org.apache.activemq.artemis.core.server.impl.ServerSessionImpl;
 
 /** Knows the messages of a peer that scales down. */
@@ -17,15 +24,22 @@ final class ScaleDowns {
     private static final VarHandle PRE_ACKNOWLEDGES =
             PrivateFields.find(ServerSessionImpl.class, "preAcknowledge", boolean.class);
 
+    /** On a session's record. */
+    private static final SimpleString STAMP = SimpleString.of("JMSTwinlogStamp");
+
+    /** On a message, the ID of the broker to which a scale-down has brought it. */
+    private static final SimpleString BROUGHT_TO = SimpleString.of("JMSTwinlogBroughtTo");
+
     private ScaleDowns() {}
 
-    /** The queues that such a message is for. Empty for any other. */
-    static List<Queue> targetsOf(ActiveMQServer server, ServerSession session, Message message) {
-        if (!(session instanceof ServerSessionImpl sender)
-                || (boolean) PRE_ACKNOWLEDGES.get(sender)
-                || !server.getConfiguration().getClusterUser().equals(sender.getUsername())) {
-            return List.of();
-        }
+    static boolean isSender(ActiveMQServer server, ServerSession session) {
+        return session instanceof ServerSessionImpl sender
+                && !(boolean) PRE_ACKNOWLEDGES.get(sender)
+                && server.getConfiguration().getClusterUser().equals(sender.getUsername());
+    }
+
+    /** The queues that such a sender's message is for. */
+    static List<Queue> targetsOf(ActiveMQServer server, Message message) {
         byte[] route = message.getExtraBytesProperty(Message.HDR_ROUTE_TO_IDS);
         if (route == null || message.getAddressSimpleString() == null) {
             return List.of();
@@ -38,5 +52,40 @@ final class ScaleDowns {
                 .queuesOn(message.getAddressSimpleString()).stream()
                         .filter(queue -> ids.contains(queue.getID()))
                         .toList();
+    }
+
+    /** It gets a new ID here, which says nothing of when it was queued. */
+    static void markAsBrought(ActiveMQServer server, Message message) {
+        message.putExtraBytesProperty(BROUGHT_TO, idOf(server));
+    }
+
+    static boolean wasBrought(ActiveMQServer server, Message message) {
+        byte[] mark = message.getExtraBytesProperty(BROUGHT_TO);
+        return mark != null && Arrays.equals(mark, idOf(server));
+    }
+
+    private static byte[] idOf(ActiveMQServer server) {
+        return server.getNodeID().toString().getBytes(UTF_8);
+    }
+
+    /** For a broker that has begun to stop. If it scales down, its sessions' records take their stamps along. */
+    static void stampRecords(ActiveMQServer server, SessionStamps stamps) {
+        boolean scalesDown = server.getHAPolicy() instanceof PrimaryOnlyPolicy policy
+                && policy.getScaleDownPolicy() != null
+                && policy.getScaleDownPolicy().isEnabled();
+        Queue records = scalesDown ? server.locateQueue(MQTTUtil.MQTT_SESSION_STORE) : null;
+        if (records != null) {
+            try (var all = records.browserIterator()) {
+                all.forEachRemaining(reference -> {
+                    Message record = reference.getMessage();
+                    String clientId = Objects.toString(record.getStringProperty(Message.HDR_LAST_VALUE_NAME), "");
+                    record.putStringProperty(STAMP, stamps.lastOf(clientId));
+                });
+            }
+        }
+    }
+
+    static String stampIn(Message record) {
+        return Objects.requireNonNullElse(record.getStringProperty(STAMP), SessionStamps.NONE);
     }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.artemis;
 
 import io.twinlog.broker.SessionAudit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,21 +36,24 @@ record SessionAuditor(ActiveMQServer server, SessionAudit audit, SessionShelf sh
     }
 
     long auditOnce() throws InterruptedException {
+        shelf.brought().review();
         SessionStamps stamps = stamps();
         Map<String, MQTTSessionState> states = StoredSession.whileRunning(
                 server, () -> MQTTStateManager.getInstance(server).getSessionStates());
         Set<String> lasting = states.entrySet().stream()
                 .filter(state -> state.getValue().getClientSessionExpiryInterval() != 0)
                 .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
         List<String> unstamped = lasting.stream()
                 .filter(clientId -> SessionStamps.NONE.equals(stamps.of(clientId)))
                 .toList();
         audit.stampsFor(unstamped).forEach(stamps::putIfAbsent);
+        lasting.addAll(shelf.brought().clientIds());
         // A connection leaves its session behind, so it is looked for first.
         Predicate<String> isPresent = clientId -> shelf.ids().has(clientId) || shelf.needsRecordOf(clientId);
-        long rows = audit.run(lasting, isPresent, stamps::of);
+        long rows = audit.run(lasting, isPresent, shelf.brought()::stampOf);
         stamps.keepOnly(isPresent);
+        shelf.expiries().keepOnly(isPresent);
         return rows;
     }
 

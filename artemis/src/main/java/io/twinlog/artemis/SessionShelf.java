@@ -28,7 +28,9 @@ record SessionShelf(
         SubscriptionQueues subscriptions,
         RetiredQueues retired,
         MoveTimes moves,
-        DelayedWills wills)
+        DelayedWills wills,
+        BroughtSessions brought,
+        SessionExpiries expiries)
         implements EndedSessions.Shelf {
     /** Loads them before the first acceptor does, which then does so again. Returns whether there are any. */
     boolean loadEarly() throws Exception {
@@ -38,12 +40,13 @@ record SessionShelf(
         return !clientIds().isEmpty();
     }
 
-    /** With those of which Artemis has kept only the unreleased messages. */
+    /** With those that a scale-down has brought, and those of which Artemis has kept only the unreleased messages. */
     @Override
     public Set<String> clientIds() {
         Set<String> all = new HashSet<>(StoredSession.whileRunning(
                 server,
                 () -> MQTTStateManager.getInstance(server).getSessionStates().keySet()));
+        all.addAll(brought.clientIds());
         for (String clientId : stamps.clientIds()) {
             if (!all.contains(clientId) && hasUnreleased(clientId)) {
                 all.add(clientId);
@@ -53,8 +56,9 @@ record SessionShelf(
     }
 
     private boolean hasUnreleased(String clientId) {
-        return StoredSession.whileRunning(
-                server, () -> !LocalReceipts.openOn(server, clientId).isEmpty());
+        return !expiries.hasExpired(clientId)
+                && StoredSession.whileRunning(
+                        server, () -> !LocalReceipts.openOn(server, clientId).isEmpty());
     }
 
     @Override
@@ -68,7 +72,10 @@ record SessionShelf(
      */
     @Override
     public boolean needsRecordOf(String clientId) {
-        return find(clientId).isPresent() || wills.holdsOneOf(clientId) || hasUnreleased(clientId);
+        return find(clientId).isPresent()
+                || wills.holdsOneOf(clientId)
+                || brought.has(clientId)
+                || hasUnreleased(clientId);
     }
 
     private Optional<StoredSession> find(String clientId) {
@@ -77,7 +84,9 @@ record SessionShelf(
 
     @Override
     public @Nullable String stampOf(String clientId) {
-        return find(clientId).isEmpty() && hasUnreleased(clientId) ? stamps.lastOf(clientId) : stamps.of(clientId);
+        return find(clientId).isEmpty() && hasUnreleased(clientId)
+                ? stamps.lastOf(clientId)
+                : brought.stampOf(clientId);
     }
 
     @Override
@@ -88,7 +97,7 @@ record SessionShelf(
     @Override
     public CompletableFuture<?> discard(String clientId) {
         onCurrent(clientId);
-        return change(clientId, this::discard);
+        return brought.discard(clientId).thenCompose(ended -> change(clientId, this::discard));
     }
 
     private CompletableFuture<?> forgetExchanges(String clientId) {

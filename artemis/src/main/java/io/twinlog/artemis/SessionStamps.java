@@ -4,6 +4,7 @@ import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.activemq.artemis.core.persistence.impl.journal.AbstractJournalStorageManager;
 import org.apache.activemq.artemis.core.persistence.impl.journal.BatchingIDGenerator;
@@ -74,6 +75,15 @@ final class SessionStamps {
     /** It blocks. The caller must be present for {@link #keepOnly}. */
     void put(String clientId, String stamp) {
         stamps().put(clientId, stamp);
+    }
+
+    /** It blocks. No other stamp is stored between the test and this one. {@link #NONE} takes the ID's stamp away. */
+    void putIf(String clientId, String stamp, BooleanSupplier isDue) {
+        if (stamp.equals(NONE)) {
+            stamps().removeIf(clientId, same -> isDue.getAsBoolean());
+        } else {
+            stamps().putIf(clientId, stamp, isDue);
+        }
     }
 
     Iterable<String> clientIds() {

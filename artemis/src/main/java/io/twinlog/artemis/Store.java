@@ -61,7 +61,16 @@ final class Store implements AutoCloseable {
         this.retired = new RetiredQueues(server, subscriptions);
         MoveTimes moves = new MoveTimes(() -> server.getStorageManager().generateID(), System::nanoTime);
         this.probe = new VersionProbe(server, broker, moves);
-        this.shelf = new SessionShelf(server, ids, stamps, subscriptions, retired, moves, wills);
+        this.shelf = new SessionShelf(
+                server,
+                ids,
+                stamps,
+                subscriptions,
+                retired,
+                moves,
+                wills,
+                new BroughtSessions(server, broker.sessionAudit(), ids, stamps, subscriptions, retired),
+                new SessionExpiries(server));
         this.auditor = new SessionAuditor(server, broker.sessionAudit(), shelf);
         this.ended = new EndedSessions(broker, shelf);
         this.threads = List.of(
@@ -152,6 +161,8 @@ final class Store implements AutoCloseable {
 
     /** The broker has loaded its own queues. */
     void onActive() {
+        shelf.brought().load();
+        shelf.expiries().load();
         probe.onStart();
         isActive = true;
         activation.complete(true);

@@ -340,7 +340,11 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         } else if (fate == Fate.CURRENT && claim.continuesHere() && !artemis.wouldResume(connect())) {
             leftOver = LocalReceipts.openOn(store.server, clientId);
         }
-        return then(prepareSession(fate), prepared -> artemis.awaiting(store.stamp(clientId, verdict.newStamp())));
+        boolean endsBrought = fate == Fate.ENDED || connect().variableHeader().isCleanSession();
+        return then(
+                artemis.awaiting(store.shelf.brought().prepare(clientId, endsBrought)),
+                ended -> then(
+                        prepareSession(fate), prepared -> artemis.awaiting(store.stamp(clientId, verdict.newStamp()))));
     }
 
     @Override
@@ -356,7 +360,12 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
                 if (artemis.wouldResume(connect())) {
                     local.resume(receipts);
                 }
-                repeats = new Repeats(receipts, local, store.exchanges);
+                String clientId = clientId();
+                repeats = new Repeats(
+                        receipts,
+                        local,
+                        store.exchanges,
+                        () -> store.shelf.expiries().note(clientId));
             }
             return DONE;
         });
@@ -587,6 +596,7 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
 
     private CompletableFuture<?> settleReceipts() {
         Repeats known = repeats;
+        Optional.ofNullable(known).ifPresent(Repeats::onEnd);
         return known == null || !known.awaitsAnswers()
                 ? DONE
                 : artemis.stored()

@@ -101,6 +101,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             @Override
             public void preDeActivate() {
                 Optional.ofNullable(store).ifPresent(open -> open.exchanges.beforeStop(server.getConfiguration()));
+                Optional.ofNullable(store).ifPresent(open -> ScaleDowns.stampRecords(server, open.shelf.stamps()));
             }
 
             @Override
@@ -235,7 +236,11 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void afterCloseSession(ServerSession session, boolean failed) {
         Objects.requireNonNull(limits).onClosed(session);
-        Optional.ofNullable(store).ifPresent(open -> open.sessions.onClosed(session));
+        Store open = store;
+        if (open != null) {
+            open.sessions.onClosed(session);
+            open.shelf.brought().onClosed(session);
+        }
     }
 
     @Override
@@ -267,7 +272,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             throws ActiveMQException {
         Store open = store;
         if (open != null) {
-            open.retired.beforeSend(session, message);
+            open.shelf.brought().beforeSend(session, message);
         }
         withQueues(queues -> queues.traffic.replacements.beforeSend(message.getAddressSimpleString()));
     }

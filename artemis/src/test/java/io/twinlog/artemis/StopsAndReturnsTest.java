@@ -19,18 +19,24 @@ import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Inquiries;
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.broker.SessionStores;
 import io.twinlog.client.Steps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
+import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
+import org.apache.activemq.artemis.core.message.impl.CoreMessage;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActivateCallback;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
@@ -145,17 +151,170 @@ class StopsAndReturnsTest extends MovingDevice {
                 .containsExactly(topic);
     }
 
-    @Test
-    @KnownBug(journal = "a-clean-start-misses-a-scaled-down-queue", failsWith = "the old queue")
-    void aCleanStartEndsTheQueueThatAScaleDownHasBrought() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aCleanStartEndsTheQueueThatAScaleDownHasBrought(boolean isElsewhere, boolean hasOwnSession) throws Exception {
         useANewPair();
+        if (hasOwnSession) {
+            BareClient device = connect(away, false);
+            assertThat(device.subscribe("other/" + id)).isTrue();
+            leave(device);
+        }
         leaveABacklog(topic);
+        scaleDownAndForget();
+
+        leave(fleet.device(isElsewhere ? separate.get(0) : away, id, "office"));
+        await(() -> queues().isEmpty());
+        assertThat(undelivered()).isEmpty();
+        home.server().stop();
+        home.server().start();
+        assertThat(StoredSession.of(home.server(), id)).isEmpty();
+    }
+
+    @Test
+    void soDoesOneFromBeforeItsArrival() throws Exception {
+        useANewPair();
+        BareClient first = connect(home, false);
+        Store store = storeOfTheDevice();
+        assertThat(first.subscribe(topic)).isTrue();
+        leave(first);
+        publish(home, "backlog");
+        // A broker that has begun to stop discards nothing.
+        store.follower.interrupt();
+        store.follower.join();
+        leave(fleet.device(away, id, "office"));
         scaleDown();
 
-        fleet.device(away, id, "office");
-        assertThat(away.server().locateQueue(id + "." + topic))
-                .as("the old queue")
-                .isNull();
+        home = away;
+        await(() -> queues().isEmpty());
+    }
+
+    @Test
+    void andOneThatComesWithoutItsRecord() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        // As if the broker stored no subscriptions.
+        MQTTStateManager.getInstance(home.server()).removeDurableSubscriptionState(id);
+        scaleDownAndForget();
+
+        fleet.device(home, id, "office");
+        assertThat(queues()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void untilThenItsSessionIsItsUsers(boolean restarts) throws Exception {
+        useANewPair();
+        fleet.addUser(id, "#");
+        leaveABacklog(topic);
+        scaleDownAndForget();
+        if (restarts) {
+            home.server().stop();
+            home.server().start();
+        }
+        auditAtHome();
+
+        try (BareClient stranger = new BareClient(home.port())) {
+            assertThat(stranger.send(lasting().username(id).build()).answer())
+                    .as("a stranger's CONNACK")
+                    .isEqualTo(0x85);
+        }
+        BareClient device =
+                fleet.opened(BareClient.admitted(home.port(), lasting().build()));
+        subscribe(device, topic);
+        assertThat(device.receive()).isEqualTo("backlog");
+    }
+
+    @Test
+    void orUntilItExpires() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        // Only its record has so short an interval, so that it lasts until the scale-down.
+        MQTTSessionState state =
+                StoredSession.of(home.server(), id).orElseThrow().state();
+        synchronized (state) {
+            MQTTSessionState copy = new MQTTSessionState(MQTTStateManager.serializeState(state, 1));
+            copy.setClientSessionExpiryInterval(1);
+            MQTTStateManager.getInstance(home.server()).storeDurableState(copy);
+        }
+        home.server().getStorageManager().waitOnOperations();
+        String leaving = nameOf(home);
+        scaleDown();
+        home = away;
+        var unused = new SessionStores(fleet.db, "fleet").forget(leaving);
+
+        auditUntil(() -> queues().isEmpty() && !isOnRecord());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMessageThatComesLateAfterAScaleDownIsSetAside(boolean hasOwnQueue) throws Exception {
+        useANewPair();
+        if (hasOwnQueue) {
+            BareClient device = connect(away, false);
+            assertThat(device.subscribe(topic)).isTrue();
+            leave(device);
+        }
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        MoveTimes times = storeOfTheDevice().shelf.moves();
+        leave(device);
+        sendPastTheFilter("backlog");
+        awaitAProbe(times);
+        leave(connect(separate.get(0), false));
+        awaitRetirement();
+        scaleDownAndForget();
+        sendPastTheFilter("late");
+
+        BareClient back = connect(home, false);
+        subscribe(back, topic);
+        publish(home, "new");
+        assertThat(List.of(back.receive(), back.receive())).containsExactly("backlog", "new");
+        assertThat(awaitUndelivered()).containsExactly("late");
+    }
+
+    /** As does a peer that has not heard of the queue's retirement. */
+    private void sendPastTheFilter(String text) throws Exception {
+        ActiveMQServer server = home.server();
+        CoreMessage message = new CoreMessage(server.getStorageManager().generateID(), 64);
+        message.setAddress(topic).setDurable(true).getBodyBuffer().writeBytes(text.getBytes(UTF_8));
+        Queue queue = server.locateQueue(id + "." + topic);
+        long before = queue.getMessagesAdded();
+        MQTTUtil.sendMessageDirectlyToQueue(server.getStorageManager(), server.getPostOffice(), message, queue, null);
+        await(() -> queue.getMessagesAdded() > before);
+    }
+
+    @Test
+    void aQueueThatTheLastReleaseShutBeforeAFilterOfItsOwnIsSetAside() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        queues().get(0).setFilter(FilterImpl.createFilter("FALSE AND level IS NULL"));
+        scaleDownAndForget();
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        assertThat(queues()).extracting(Queue::getFilter).noneMatch(MovingDevice::isShut);
+        publish(home, "new");
+        assertThat(device.receive()).isEqualTo("new");
+        assertThat(awaitUndelivered()).containsExactly("backlog");
+    }
+
+    /** The peer is then the home. */
+    private void scaleDownAndForget() throws Exception {
+        String leaving = nameOf(home);
+        scaleDown();
+        home = away;
+        BroughtSessions brought = storeAtHome().shelf.brought();
+        await(() -> brought.has(id) || StoredSession.of(home.server(), id).isPresent());
+        await(() -> fleet.db
+                .get("fleet_sessions", with("client", id))
+                .filter(row -> row.getString("current").contains(nameOf(home)))
+                .isPresent());
+        var unused = new SessionStores(fleet.db, "fleet").forget(leaving);
+    }
+
+    private static String nameOf(Artemis broker) {
+        return broker.server().getConfiguration().getName();
     }
 
     private void useANewPair() throws Exception {
@@ -286,7 +445,7 @@ class StopsAndReturnsTest extends MovingDevice {
         server.registerActivateCallback(lateAudit);
         server.stop();
         server.unregisterActivateCallback(lateAudit);
-        boolean isOnRecord = fleet.db.get("fleet_sessions", with("client", id)).isPresent();
+        boolean isOnRecord = isOnRecord();
         server.start();
 
         assertThat(isOnRecord).isTrue();
@@ -370,16 +529,47 @@ class StopsAndReturnsTest extends MovingDevice {
         await(() -> !StoredSession.hasExchanges(home.server(), id));
     }
 
+    @Test
+    void orWhenItsSessionWouldHaveExpired() throws Exception {
+        MqttProperties aSecond = new MqttProperties();
+        aSecond.add(new MqttProperties.IntegerProperty(MqttPropertyType.SESSION_EXPIRY_INTERVAL.value(), 1));
+        leaveANumberOpen(fleet.opened(
+                BareClient.admitted(home.port(), lasting().properties(aSecond).build())));
+        SessionExpiries expiries = storeAtHome().shelf.expiries();
+        // It says so only once the interval is in the journal.
+        await(() -> expiries.hasExpired(id));
+        fleet.crash(home);
+        home.server().start();
+
+        auditUntil(() -> !isOnRecord());
+    }
+
+    private boolean isOnRecord() {
+        return fleet.db.get("fleet_sessions", with("client", id)).isPresent();
+    }
+
+    private void auditUntil(BooleanSupplier holds) throws Exception {
+        SessionAuditor auditor = storeAtHome().auditor;
+        await(() -> catchThrowable(auditor::auditOnce) == null && holds.getAsBoolean());
+    }
+
     private void auditAtHome() throws Exception {
-        fleet.device(home, "a" + id, "office");
-        var client = MQTTStateManager.getInstance(home.server()).getConnectedClient("a" + id);
-        var unused =
-                TwinlogPlugin.storeOf("fleet", client).orElseThrow().auditor.auditOnce();
+        var unused = storeAtHome().auditor.auditOnce();
+    }
+
+    private Store storeAtHome() throws IOException {
+        String clientId = "a" + UUID.randomUUID();
+        fleet.device(home, clientId, "office");
+        var client = MQTTStateManager.getInstance(home.server()).getConnectedClient(clientId);
+        return TwinlogPlugin.storeOf("fleet", client).orElseThrow();
     }
 
     /** Artemis does not load such a session at its next start. */
     private void leaveANumberOpenWithNoSubscription() throws IOException {
-        BareClient device = connect(home, false);
+        leaveANumberOpen(connect(home, false));
+    }
+
+    private void leaveANumberOpen(BareClient device) throws IOException {
         assertThat(device.subscribe(topic)).isTrue();
         device.send(MqttMessageBuilders.unsubscribe()
                 .messageId(3)

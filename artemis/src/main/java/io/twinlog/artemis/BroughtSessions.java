@@ -1,0 +1,281 @@
+package io.twinlog.artemis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twinlog.broker.Fate;
+import io.twinlog.broker.SessionAudit;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.activemq.artemis.api.core.Message;
+import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.message.impl.CoreMessage;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
+import org.apache.activemq.artemis.core.server.ActiveMQServer;
+import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sessions that a peer's scale-down has brought. Artemis gets their queues at once, but loads the sessions only at its next start,
+ * and never one whose ID has a session here. Until then this has them on record, and ends them as stored ones end.
+ */
+final class BroughtSessions {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Twinlog takes a longer list for the beginning of a whole one, and awaits the rest. */
+    private static final int IDS_AT_ONCE = 64;
+
+    /** @param queues the names of those that are no group's. Artemis makes only the ones that have messages */
+    private record Brought(long expiresAtMillis, String stamp, Set<String> queues) {
+        static Brought parse(String text) {
+            List<String> items = Stream.of(text.split(",", -1))
+                    .map(item -> URLDecoder.decode(item, UTF_8))
+                    .toList();
+            return new Brought(Long.parseLong(items.get(0)), items.get(1), Set.copyOf(items.subList(2, items.size())));
+        }
+
+        String text() {
+            return Stream.concat(Stream.of(Long.toString(expiresAtMillis), stamp), queues.stream())
+                    .map(item -> URLEncoder.encode(item, UTF_8))
+                    .collect(Collectors.joining(","));
+        }
+
+        Brought withQueuesOf(Brought other) {
+            Set<String> all = new TreeSet<>(queues);
+            all.addAll(other.queues);
+            return new Brought(expiresAtMillis, stamp, all);
+        }
+    }
+
+    private final ActiveMQServer server;
+    private final SessionAudit audit;
+    private final LocalIds ids;
+    private final SessionStamps stamps;
+    private final SubscriptionQueues subscriptions;
+    private final RetiredQueues retired;
+    private final JournalMap known;
+
+    /** By the sender's session, and then by client ID. Queues and records come in any order, so nothing is done until it closes. */
+    private final Map<String, Map<String, Brought>> arriving = new ConcurrentHashMap<>();
+
+    BroughtSessions(
+            ActiveMQServer server,
+            SessionAudit audit,
+            LocalIds ids,
+            SessionStamps stamps,
+            SubscriptionQueues subscriptions,
+            RetiredQueues retired) {
+        this.server = server;
+        this.audit = audit;
+        this.ids = ids;
+        this.stamps = stamps;
+        this.subscriptions = subscriptions;
+        this.retired = retired;
+        this.known = new JournalMap(server, "twinlog.sessions.brought");
+    }
+
+    void load() {
+        known.load();
+    }
+
+    Set<String> clientIds() {
+        return known.keys();
+    }
+
+    boolean has(String clientId) {
+        return known.get(clientId) != null;
+    }
+
+    private Optional<Brought> find(String clientId) {
+        return Optional.ofNullable(known.get(clientId)).map(Brought::parse);
+    }
+
+    void beforeSend(ServerSession session, Message message) {
+        if (!ScaleDowns.isSender(server, session)) {
+            return;
+        }
+        if (MQTTUtil.MQTT_SESSION_STORE.equals(message.getAddress()) && message instanceof CoreMessage record) {
+            onRecord(session, new MQTTSessionState(record), ScaleDowns.stampIn(record));
+        }
+        for (Queue queue : ScaleDowns.targetsOf(server, message)) {
+            if (retired.gates.mayBeRetired(queue)) {
+                ScaleDowns.markAsBrought(server, message);
+            }
+            // A broker that does not store its subscriptions sends no records.
+            RoutingNames.sessionOf(queue)
+                    .ifPresent(clientId -> arrivalsFrom(session)
+                            .merge(
+                                    clientId,
+                                    new Brought(
+                                            NEVER,
+                                            SessionStamps.NONE,
+                                            Set.of(queue.getName().toString())),
+                                    Brought::withQueuesOf));
+        }
+    }
+
+    private void onRecord(ServerSession sender, MQTTSessionState state, String stamp) {
+        String clientId = state.getClientId();
+        int seconds = state.getClientSessionExpiryInterval();
+        Brought session = new Brought(
+                seconds < 0 ? NEVER : System.currentTimeMillis() + TimeUnit.SECONDS.toMillis(seconds),
+                stamp,
+                SubscriptionQueues.filtersOf(state)
+                        .filter(filter -> !QueueAliases.isOfAGroup(filter))
+                        .map(filter -> subscriptions.queueOf(clientId, filter).toString())
+                        .collect(Collectors.toSet()));
+        arrivalsFrom(sender).merge(clientId, session, (earlier, same) -> session.withQueuesOf(earlier));
+    }
+
+    private Map<String, Brought> arrivalsFrom(ServerSession sender) {
+        return arriving.computeIfAbsent(sender.getName(), first -> new ConcurrentHashMap<>());
+    }
+
+    void onClosed(ServerSession session) {
+        Map<String, Brought> arrived = arriving.remove(session.getName());
+        if (arrived != null) {
+            var unused = BrokerTask.start(server, () -> adopt(arrived)).exceptionally(failure -> {
+                LoggerFactory.getLogger(BroughtSessions.class)
+                        .warn("The sessions of a scale-down wait for the next audit: {}", failure.toString());
+                return null;
+            });
+        }
+    }
+
+    private void adopt(Map<String, Brought> arrived) throws Exception {
+        for (var each : arrived.entrySet()) {
+            String clientId = each.getKey();
+            Brought session = find(clientId).map(each.getValue()::withQueuesOf).orElse(each.getValue());
+            known.put(clientId, session.text());
+            stamps.putIf(clientId, session.stamp, () -> !ids.has(clientId) && !hasOwnSession(clientId));
+            for (Queue queue : unclaimedOf(session)) {
+                retired.endIfShutForGood(queue);
+            }
+        }
+        List<String> clientIds = List.copyOf(arrived.keySet());
+        for (int first = 0; first < clientIds.size(); first += IDS_AT_ONCE) {
+            audit.list(clientIds.subList(first, Math.min(first + IDS_AT_ONCE, clientIds.size())), false, this::stampOf);
+        }
+        review();
+    }
+
+    /** As {@link SessionStamps#of}. A brought session counts unless the broker has one of its own. */
+    @Nullable
+    String stampOf(String clientId) {
+        return has(clientId) && !hasOwnSession(clientId) ? stamps.lastOf(clientId) : stamps.of(clientId);
+    }
+
+    /** Ends those that have expired, or that a clean start ended before they were on record here. It blocks. */
+    void review() throws InterruptedException {
+        List<String> clientIds = new ArrayList<>(clientIds());
+        for (int first = 0; first < clientIds.size(); first += IDS_AT_ONCE) {
+            Map<String, CompletableFuture<Boolean>> hasEnded = new HashMap<>();
+            clientIds
+                    .subList(first, Math.min(first + IDS_AT_ONCE, clientIds.size()))
+                    .forEach(clientId -> hasEnded.put(clientId, hasEnded(clientId)));
+            for (var each : hasEnded.entrySet()) {
+                try {
+                    review(each.getKey(), each.getValue().get());
+                } catch (InterruptedException brokerHasStopped) {
+                    throw brokerHasStopped;
+                } catch (Exception failure) {
+                    throw new IllegalStateException("a session of a scale-down cannot be judged: " + failure, failure);
+                }
+            }
+        }
+    }
+
+    private void review(String clientId, boolean hasEnded) throws Exception {
+        Brought session = find(clientId).orElse(null);
+        if (session == null) {
+            return;
+        }
+        if (hasEnded || session.expiresAtMillis < System.currentTimeMillis()) {
+            end(clientId, hasEnded);
+        } else if (hasOwnSession(clientId) && unclaimedOf(session).isEmpty()) {
+            known.remove(clientId);
+        }
+    }
+
+    private CompletableFuture<Boolean> hasEnded(String clientId) {
+        return find(clientId)
+                .map(session -> audit.fateOf(clientId, session.stamp, List.of()).thenApply(Fate.ENDED::equals))
+                .orElse(CompletableFuture.completedFuture(false));
+    }
+
+    /** For a connection that has its turn with the ID. It must find no queue that has ended, and no late message. */
+    CompletableFuture<?> prepare(String clientId, boolean endsIt) {
+        if (endsIt || !has(clientId)) {
+            return discard(clientId);
+        }
+        return hasEnded(clientId)
+                .thenCompose(hasEnded ->
+                        BrokerTask.start(server, hasEnded ? () -> end(clientId, true) : () -> setLateAside(clientId)));
+    }
+
+    private void setLateAside(String clientId) throws Exception {
+        for (Queue queue : find(clientId).map(this::unclaimedOf).orElse(List.of())) {
+            retired.setLateAside(queue);
+        }
+    }
+
+    /** For a clean start. */
+    CompletableFuture<?> discard(String clientId) {
+        return has(clientId)
+                ? BrokerTask.start(server, () -> end(clientId, true))
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** @param purges whether a retired queue's messages go too, and are not set aside */
+    private void end(String clientId, boolean purges) throws Exception {
+        for (Queue queue : find(clientId).map(this::unclaimedOf).orElse(List.of())) {
+            if (purges) {
+                queue.deleteAllReferences();
+            }
+            retired.destroy(queue);
+        }
+        if (!hasOwnSession(clientId)) {
+            MQTTStateManager.getInstance(server).removeDurableSubscriptionState(clientId);
+            // One may have begun meanwhile.
+            StoredSession begun = StoredSession.of(server, clientId).orElse(null);
+            if (begun != null) {
+                begun.storeAgain();
+            }
+        }
+        server.getStorageManager().waitOnOperations();
+        known.remove(clientId);
+    }
+
+    private boolean hasOwnSession(String clientId) {
+        return StoredSession.whileRunning(server, () -> StoredSession.of(server, clientId))
+                .isPresent();
+    }
+
+    /** Those that no session of this broker has. */
+    private List<Queue> unclaimedOf(Brought session) {
+        return StoredSession.whileRunning(
+                server,
+                () -> session.queues.stream()
+                        .map(name -> Routes.queue(server, SimpleString.of(name)))
+                        .filter(Objects::nonNull)
+                        .filter(queue -> QueueGates.isMadeByAPeer(server, queue.getQueueConfiguration())
+                                && !subscriptions.isUsedBesides(any -> false, queue))
+                        .toList());
+    }
+}
