@@ -10,7 +10,7 @@ Earlier releases filed these as limits. A second reader tried to refute each, wi
 | The same, if the broker that inherited the receipt dies | Falls. The receipt could stay in the row, if the answer to its release or to a new use of its number waited for a commit. Both brokers would have to hold those packets, in an outage too. It was not built | Open, in the same file |
 | A session without a stamp is destroyed, though it may have replaced the ended one | Falls. The doubt forbids resuming it, and does not need its messages destroyed | [Fixed](bugs/an-unstamped-successor-counts-as-ended.md) |
 | After a restore, a broker without stamps ends a session that began after the backup | Stands, and loses nothing: the device is told of no session, and the messages are set aside | Unchanged |
-| A restored mark of 0.6 ends nothing | Falls in the same way. To count the mark as a clean start would destroy a later session on Artemis, and a row cannot yet say "outdated" without naming another broker. It was not built | [Open](bugs/a-restored-mark-of-0-6-ends-nothing.md) |
+| A restored mark of 0.6 ends nothing | Falls in the same way. To count the mark as a clean start would destroy a later session on Artemis, so the session counts as outdated | [Fixed](bugs/a-restored-mark-of-0-6-ends-nothing.md) |
 | A clean start from before a broker joined ends nothing there | Stands, unless every clean start waits for a disk, or no older session is ever resumed. The ID is refused until the operator assigns it | [Open](bugs/a-clean-start-before-a-join-ends-nothing.md) |
 | `sessions forget` gives a stampless broker's sessions away | Falls. A mark frees the ID and ends the session | [Fixed](bugs/a-forgotten-broker-gives-its-sessions-away.md) |
 | `sessions stop-waiting` lets a stranger take an ID | Stands. It is the one command that ends a wait which is otherwise the default | [Open](bugs/an-unlisted-session-loses-its-id-once-the-wait-is-ended.md) |
@@ -21,3 +21,18 @@ Earlier releases filed these as limits. A second reader tried to refute each, wi
 | RabbitMQ keeps a banned device | Falls. Its statistics have the client IDs | [Fixed](bugs/rabbitmq-keeps-what-it-has-yet-to-list.md) |
 | A client that fails after taking its ID has closed the owner | Stands for a device that leaves while its CONNACK is on its way. Falls for a late refusal, to a takeover in two commits. That would not help a lasting session, which needs the owner closed before it has the receipts. It was not built | [Open](bugs/a-client-that-fails-after-taking-its-id-has-displaced.md) |
 | A cut-off broker keeps a revoked user's devices, and its places go to others | Stands while an outage must drop nobody. Keeping a silent broker's places would instead lock a dead one's devices out | [Open](bugs/a-cut-off-broker-keeps-its-devices.md) |
+
+## Two fixes that were weighed again, and not built
+
+**An inherited receipt that stays in the row.** It would cover a broker that dies between a device's CONNACK and its PUBREL, which is about two round trips, just after an orderly move. Every other open message of that broker would still be doubled.
+Leaving the receipt there with no wait for its erasure is [the bug that dropped new messages](bugs/a-receipt-outlives-its-message.md). With the wait, each such PUBCOMP needs a disk commit, and stalls in an outage. Adapters and Java brokers that follow the manual hold no packet, so they would need a second protocol beside the present one.
+
+**A takeover in two commits.** Takeovers are the main job, and each would cost twice as much. In return, a device that was closed for a CONNECT that then failed would be spared one reconnection. That CONNECT is nearly always its own.
+
+## Refusals that stand
+
+| refusal | why nothing else is right |
+| --- | --- |
+| An ID's first user, after a broker of 0.6 erased it from the row and another took the ID | Its stamp looks like [that of a client which lost a race](bugs/a-leftover-stamp-gives-its-user-the-id.md). A pattern for the ID ends the refusal |
+| A lasting session that is new or moves, while the disk tables cannot be written | Without the record, a reset would let its old session be resumed |
+| RabbitMQ's connections after a gap in the change log, or after one loss of their user | RabbitMQ keeps its answers, and does not say which connection has which |

@@ -31,6 +31,7 @@ The two runs of the argument do look alike, but it assumes that the send must su
 | Refuse only after 10 s of doubt, and make a successor wait 1.2 s after the deletion | Spares short outages. It is still wrong while the cluster's clock stands still |
 | Keep the message in the bridge until the row is read | A read after the deletion decides nothing |
 | Set aside what cannot be shown to be later than the deletion | Takes from a live subscription all that was sent during the cut, where today's rule errs by a tenth of it |
+| Set aside only what lies within the bound's error of the deletion | Errs in a window of the same width, and there keeps an acknowledged message from a live subscription |
 
 None was built. The first trades one early message, which its consumer was allowed to read, for an outage of the address. So this is an open bug with a known fix, and has a test that is expected to fail.
 

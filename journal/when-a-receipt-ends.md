@@ -18,7 +18,7 @@ These were weighed on paper. Only the last was built.
 
 The three seconds begin again at each repeat, since some clients send theirs one by one and wait for each answer. At first only a packet with DUP counted, which [doubled the messages of a client that sets none](bugs/slow-repeats-without-dup-are-doubled.md). The seconds were chosen, not measured. [What is left](bugs/a-forgotten-receipt-lasts-three-seconds.md) cannot be decided from the packets.
 
-The adapter has its own copy of this test, since only it sees Aedes's packets. It also applies it to the store's numbers when Aedes has said that there is no session, and on Redis lists those itself, since a killed broker hands none back.
+The adapter has its own copy of this test, since only it sees Aedes's packets. At first it also applied it to the store's own numbers when Aedes had said that there is no session, which [doubled late repeats](bugs/a-late-repeat-without-dup-is-doubled.md). Now the CONNACK says that such a session is present. On Redis the adapter lists its numbers itself, since a killed broker hands none back.
 
 ## An owner that does not answer
 

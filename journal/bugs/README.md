@@ -664,14 +664,14 @@ A bug that touches several parts stands under one of them.
 | [A client that fails after taking its ID has displaced the owner](a-client-that-fails-after-taking-its-id-has-displaced.md) | Open |
 | [A message of QoS 2 arrives twice if its broker dies](a-dead-broker-leaves-no-receipts.md) | Open |
 | [A receipt that a device has forgotten lasts until it has gone on for three seconds](a-forgotten-receipt-lasts-three-seconds.md) | Open |
-| [A repeat without DUP is doubled once its device has gone on](a-late-repeat-without-dup-is-doubled.md) | Open |
+| [A repeat without DUP was doubled once its device had gone on](a-late-repeat-without-dup-is-doubled.md) | Partly fixed |
 | [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
-| [Aedes's store in memory delivers a finished message of QoS 2 again](aedes-in-memory-repeats-a-finished-message.md) | Open |
+| [Aedes's store in memory delivered a finished message of QoS 2 again](aedes-in-memory-repeats-a-finished-message.md) | Fixed |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |
-| [After a restore, a session that release 0.6 had ended can be resumed](a-restored-mark-of-0-6-ends-nothing.md) | Open |
+| [After a restore, a session that release 0.6 had ended could be resumed](a-restored-mark-of-0-6-ends-nothing.md) | Fixed |
 | [After `sessions stop-waiting`, a stranger can take the ID of a session that is not on record](an-unlisted-session-loses-its-id-once-the-wait-is-ended.md) | Open |
 | [One broker's token reads every hash, and can displace any device](a-brokers-token-covers-whole-tables.md) | Open |
-| [Without RabbitMQ's statistics, a ban leaves its device connected](a-ban-needs-rabbitmqs-statistics.md) | Open |
+| [Without RabbitMQ's statistics, a ban left its device connected](a-ban-needs-rabbitmqs-statistics.md) | Partly fixed |
 | [A broker of 0.6 erased whose a session is](an-old-broker-erases-a-sessions-user.md) | Fixed |
 | [A broker that missed one clean start ignored the next](a-broker-that-missed-one-end-ignores-the-next.md) | Fixed |
 | [A broker that started just after a reset doubled a message of QoS 2](a-new-broker-takes-a-live-one-for-dead-after-a-reset.md) | Fixed |
@@ -726,6 +726,7 @@ A bug that touches several parts stands under one of them.
 | [A session that replaced an unstamped one without the adapter counted as ended](an-unstamped-successor-counts-as-ended.md) | Fixed |
 | [A stopped Aedes left receipts of messages that it had not published](aedes-leaves-the-receipt-of-an-unpublished-message.md) | Fixed |
 | [A tenant could fill a broker's heap with topics](a-tenant-fills-a-broker-with-topics.md) | Fixed |
+| [A program that wrote the permissions could fill a broker's heap](a-row-of-topics-fills-a-broker.md) | Fixed |
 | [A ticket of 0.7.0 resumed though the change log could not say what its user had lost](an-old-ticket-passes-unchecked.md) | Fixed |
 | [A user that was deleted and inserted in one transaction kept its roles](a-user-replaced-in-one-transaction.md) | Fixed |
 | [A user that was disabled and enabled again between two reads kept its connections](a-user-that-is-disabled-briefly-stays.md) | Fixed |
@@ -783,13 +784,14 @@ A bug that touches several parts stands under one of them.
 | [The users of a dropped table kept their roles](users-of-a-dropped-table-keep-their-roles.md) | Fixed |
 | [Two rehashes within a second closed devices with the right password](a-second-rehash-closes-a-device.md) | Fixed |
 | [While one broker's list was awaited, the others refused every new client ID](an-awaited-list-blocks-new-client-ids.md) | Fixed |
+| [`devices show` loses a broker's records when it restarts](a-restart-forgets-why-devices-left.md) | Open |
 | [With the table of clients dropped, every CONNECT failed](b3-dropped-clients-table.md) | Fixed |
 
 ## Artemis
 
 | bug | state |
 | --- | --- |
-| [A clean start misses the queues that a scale-down of Artemis has moved](a-clean-start-misses-a-scaled-down-queue.md) | Open |
+| [A clean start missed the queues that a scale-down of Artemis had moved](a-clean-start-misses-a-scaled-down-queue.md) | Fixed |
 | [A message that is routed just after a new consumer could reach a successor](a-message-routed-in-doubt-has-no-generation.md) | Partly fixed |
 | [A send that meets the end of a queue's copy is refused](a-send-meets-its-queues-replacement.md) | Partly fixed |
 | [Artemis seemed to lose its sessions in a kill](artemis-seemed-to-lose-sessions-in-a-kill.md) | Not a bug |
@@ -834,6 +836,7 @@ A bug that touches several parts stands under one of them.
 | [A returning broker undid a later declaration](a-returning-broker-undoes-a-later-subscription.md) | Fixed |
 | [A scale-down made every queue a shared one](a-scale-down-shares-every-queue.md) | Fixed |
 | [A scale-down set a live backlog aside if its device had been on the peer](a-scale-down-sets-a-live-backlog-aside.md) | Fixed |
+| [After a scale-down, a retired queue delivered the messages that came late](late-messages-pass-after-a-scale-down.md) | Fixed |
 | [A session of 0.6.0 kept one queue with the group that has its name](a-stored-session-shares-its-groups-queue.md) | Fixed |
 | [A start cache crashed the JVM on an older processor](a-start-cache-crashes-an-older-processor.md) | Fixed |
 | [A subscriber at a deleted subscription's copy got its backlog](a-subscriber-revives-a-deleted-backlog.md) | Fixed |
@@ -853,6 +856,7 @@ A bug that touches several parts stands under one of them.
 | [Another connection could delete an exclusive queue that was not durable](a-rival-deletes-an-exclusive-queue.md) | Fixed |
 | [Any queue with its name passed for the shared one](a-local-queue-passes-for-the-shared-one.md) | Fixed |
 | [Artemis deleted a subscription whose selector began with FALSE AND](a-selector-passes-for-a-gate.md) | Fixed |
+| [A retired queue with an operator's filter stayed shut after a scale-down from 0.8.0](a-scaled-down-filter-of-0-8-stays-shut.md) | Fixed |
 | [Artemis dropped a message of QoS 2 whose number had been released elsewhere](a-released-number-swallows-a-message.md) | Fixed |
 | [Artemis dropped the repeat of a refused send as a duplicate](a-refused-send-counts-as-a-duplicate.md) | Fixed |
 | [Artemis lost a held will after a new hash and a restart](a-rehash-loses-a-held-will.md) | Fixed |
@@ -888,6 +892,7 @@ A bug that touches several parts stands under one of them.
 | [Other files passed for Artemis's users](other-files-pass-for-artemis-users.md) | Fixed |
 | [Other login modules overruled Twinlog's](other-login-modules-overrule-twinlog.md) | Fixed |
 | [QoS 2 arrived twice if a restarted Artemis did not load its session](an-unloaded-session-doubles-qos-2.md) | Fixed |
+| [A session that Artemis had not loaded kept its client ID for ever](an-unloaded-session-never-expires.md) | Fixed |
 | [recover missed damage in the head of the log](d6-recover-misses-a-bad-identity.md) | Fixed |
 | [The message of a client that sent and left was lost](b2-send-and-leave.md) | Fixed |
 | [The owner of an exclusive queue lost its consumer when it reconnected](an-owner-loses-its-queue-when-it-reconnects.md) | Fixed |
@@ -915,6 +920,7 @@ A bug that touches several parts stands under one of them.
 | [Aedes closed a returned device at every CONNECT](aedes-closes-a-returned-device.md) | Fixed |
 | [Aedes dropped a message of QoS 2 whose number had been released elsewhere](aedes-drops-a-message-whose-number-was-released-elsewhere.md) | Fixed |
 | [Aedes dropped a message that another had overtaken](aedes-drops-an-overtaken-message.md) | Fixed |
+| [Aedes delivered one client's messages out of their order](aedes-reorders-a-clients-messages.md) | Fixed |
 | [Aedes exited when it swept up a will on a denied topic](aedes-exits-on-an-old-will.md) | Fixed |
 | [Aedes gave a returned device a message of QoS 2 again, as a new one](aedes-repeats-qos-2-in-a-new-session.md) | Fixed |
 | [Aedes lost the messages of a device that left before its CONNACK](aedes-drops-a-departed-clients-messages.md) | Fixed |
@@ -954,7 +960,8 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A RabbitMQ session that cannot be listed locks its device out after a loss](an-unlistable-session-is-stuck-after-a-loss.md) | Open |
+| [A RabbitMQ session that cannot be listed locks its device out after a loss](an-unlistable-session-is-stuck-after-a-loss.md) | Partly fixed |
+| [RabbitMQ refuses a very long client ID](a-very-long-id-is-refused-on-rabbitmq.md) | Open |
 | [`brokers finish-upgrade` does not see an agent of 0.7.0 that serves RabbitMQ](an-upgrade-misses-an-old-agent-for-rabbitmq.md) | Open |
 | [An agent's new credential closed all of RabbitMQ's connections](a-new-credential-closes-rabbitmqs-connections.md) | Fixed |
 | [On RabbitMQ, a client ID gave another user's topics](a-rabbitmq-client-id-gives-anothers-topics.md) | Fixed |

@@ -1,11 +1,16 @@
-# A clean start misses the queues that a scale-down of Artemis has moved
+# A clean start missed the queues that a scale-down of Artemis had moved
 
-**Open.** Found by a review of [the fix for scale-downs](a-scale-down-leaves-a-subscription-deaf.md).
+**Fixed.** Found by a review of [the fix for scale-downs](a-scale-down-leaves-a-subscription-deaf.md).
 
-**How it shows.** A broker is scaled down to a peer. A device makes a clean start there, and its old queue stays with its messages. After `sessions forget` for the old broker, a subscription to the same filter can get them, as it does without the plugin.
+**How it showed.** A broker was scaled down to a peer. A device made a clean start there, and its old queue stayed with its messages. After `sessions forget` for the old broker, any user's subscription to the same filter could get them. After the peer's next start, the device was refused until its session was assigned.
 
-**Cause.** The peer gets the queues at once, but loads their sessions only at its next start. A clean start finds queues through the session.
+**Cause.** The peer gets the queues at once, but loads their sessions only at its next start. A clean start finds queues through the session, and Twinlog did not list the peer.
 
-**What a fix needs.** The peer would load each record as it arrives, and take the session over in Twinlog with its stamp, which a scale-down does not send. That was not built.
+**Fix.** The leaving broker puts each session's stamp on its record. Once the scale-down is over, the peer keeps the stamp, the expiry and the queues' names in its journal (`BroughtSessions`), and lists the ID. A clean start on any broker, or the expiry, then ends the queues and the record.
+The stamp also shows a clean start that came while the queues were on their way. Without one, as from 0.8.0, only later clean starts count.
 
-**Test.** `StopsAndReturnsTest.aCleanStartEndsTheQueueThatAScaleDownHasBrought`, which is expected to fail.
+To load the record as a session would have needed less code for its end. But the peer often has an older session of that ID, which it cannot be merged with, and a session that Twinlog calls outdated stops queueing.
+
+**Cost.** Two writes to the peer's journal and one row for each session, and a read of that row in each audit until the device is back.
+
+**Tests.** In `StopsAndReturnsTest`: `aCleanStartEndsTheQueueThatAScaleDownHasBrought`, and the four after it.

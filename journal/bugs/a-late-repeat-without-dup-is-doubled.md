@@ -1,9 +1,16 @@
-# A repeat without DUP is doubled once its device has gone on
+# A repeat without DUP was doubled once its device had gone on
 
-**Found by** the fix of [slow repeats without DUP](slow-repeats-without-dup-are-doubled.md).
+**Partly fixed.** Found by the fix of [slow repeats without DUP](slow-repeats-without-dup-are-doubled.md). Release 0.8.0 did not do it on one Aedes.
 
-**How it shows.** A client that sets no DUP, against MQTT's rule, comes back with an open message of QoS 2. Before it repeats that, it sends some other packet 3 s or more after its CONNACK and its last repeat. That may be a slow row of messages of QoS 1, which it repeats without DUP too. If Aedes has told it of no session, or if it connects once more, the message is published again.
+**How it showed.** A client that sets no DUP, against MQTT's rule, came back with an open message of QoS 2. Before it repeated that, it sent some other packet 3 s or more after its CONNACK. The message was published again.
 
-**Why it is open.** A device that keeps to MQTT, forgets its message and later sends an equal one, sends the same bytes. Release 0.8.0 chose the other way on one Aedes: it doubled nothing here, and [dropped that new message](a-receipt-outlives-its-message.md). The loss is worse, and it hits a client that is right.
+**Cause.** Aedes says that there is no session whenever there is no subscription, though its store has the open numbers. A device may then forget them, and later send an equal message with the same bytes as this repeat. The adapter had to guess, and guessed by the time.
 
-**Test.** "has a message delivered once that it repeats without DUP after going on" in `moves.test.js`, which is expected to fail.
+**Fix.** The CONNACK says that the session is present while the store has an open number, as MQTT demands. No right device then forgets it, so it stays open until its PUBREL. The clearing of forgotten numbers is gone, and the 3 s count only for the receipts of an earlier session.
+
+**Cost.** A read of the store for each open number before the CONNACK. On Redis, one more for each resumed session without subscriptions.
+A device that loses its state, and yet asks for its old session and accepts it, has a message dropped that equals an open one in number, topic and payload. MQTT demands that, and 0.8.0 did it too.
+
+**What is left.** A repeat without DUP in another store is published, as in every release. That store must say that there is no session, and a right device that then begins again with an equal message sends the same bytes. A refusal or a wait would never end, since the device can only send them again.
+
+**Tests.** "repeats without DUP after going on" and "is told of its session" in `moves.test.js`. "repeats without DUP elsewhere" is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The agent kept its copy of the receipts that it gave to the adapter, and wrote that back when the socket closed. And an inherited receipt that the device never used again was passed on for ever. Aedes's store also keeps the numbers of a session that it calls absent for lack of subscriptions.
 
-**Fix.** The agent gives the receipts away. A receipt is not passed on once the device has gone on without it, and the adapter then clears the store's numbers too. See [When a receipt ends](../when-a-receipt-ends.md).
+**Fix.** The agent gives the receipts away. A receipt is not passed on once the device has gone on without it. A session whose store has an open number [is called present](a-late-repeat-without-dup-is-doubled.md). See [When a receipt ends](../when-a-receipt-ends.md).
 
 **Cost.** On Redis, two more commands for each message of QoS 2 from a lasting session without subscriptions. [A device that forgets and leaves at once](a-forgotten-receipt-lasts-three-seconds.md) is still affected.
 
-**Test.** `AgentTest.anAdapterThatDiesOrKeepsNoReceiptsLeavesNoneOfThoseThatItGot`, `ReceiptsTest`, `FleetSeedsTest`, and "is heard if it has forgotten its message" and "has kept a number of a session that it was told it lacks" in `moves.test.js`.
+**Test.** `AgentTest.anAdapterThatDiesOrKeepsNoReceiptsLeavesNoneOfThoseThatItGot`, `ReceiptsTest`, `FleetSeedsTest`, and "is heard if it has forgotten its message" and "is told of its session" in `moves.test.js`.

@@ -1,9 +1,13 @@
-# After a restore, a session that release 0.6 had ended can be resumed
+# After a restore, a session that release 0.6 had ended could be resumed
 
-**Found by** a review of the known limits.
+**Fixed.** Found by a review of the known limits.
 
-**How it shows.** The backup has a clean start from 0.6, and the device has not been back to the marked broker since. After the restore it resumes the ended session there.
+**How it showed.** The backup had a clean start from 0.6, and the device had not been back to the marked broker since. After the restore it resumed the ended session there.
 
-**Why it is open.** That mark has no time, so it cannot tell that session from a later one. Counting either as outdated would do, and was not built. See [the arguments](../no-fix-arguments-agent.md).
+**Cause.** That mark has no time, so it cannot tell that session from a later one. A restored row therefore counted its broker as a holder, and a sole holder as the device's home.
 
-**Test.** `SessionsTest.aSessionThatRelease06HadEndedIsNotResumedAfterARestore`, which is expected to fail.
+**Fix.** Such a row names a last broker that does not exist, so the session is outdated. A session with a stamp from after the backup still goes on.
+
+**Cost.** A later session without a stamp is outdated too. Its device subscribes again, and its messages are kept.
+
+**Test.** `SessionsTest.aSessionThatRelease06HadEndedIsNotResumedAfterARestore`.

@@ -12,4 +12,4 @@ A queue that 0.8.0 has stored shut has that filter in its pages too. At the next
 
 **Cost.** None.
 
-**Test.** `StopsAndReturnsTest.aQueueThatAScaleDownBringsGivesItsBacklogAndTakesNewMessages`, `andItsSessionDoesNotReplaceTheLiveOne` and `aCopyThatTheLastReleaseStoredShutIsSetAside`. [A clean start misses such a queue](a-clean-start-misses-a-scaled-down-queue.md).
+**Test.** `StopsAndReturnsTest.aQueueThatAScaleDownBringsGivesItsBacklogAndTakesNewMessages`, `andItsSessionDoesNotReplaceTheLiveOne` and `aCopyThatTheLastReleaseStoredShutIsSetAside`. [A clean start missed such a queue](a-clean-start-misses-a-scaled-down-queue.md).

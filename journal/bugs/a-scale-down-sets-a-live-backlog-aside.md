@@ -6,8 +6,8 @@
 
 **Cause.** The first broker still had the retired queue of that name, and Artemis put the messages in it under new IDs. Those were above the ID that marks the move, so they passed for late ones.
 
-**Fix.** Before a retired queue takes the first message of a scale-down, its late messages are set aside and its mark is lifted. It is then like a retired queue that a scale-down has made. The sender is known by the cluster's user, and by a session that does not acknowledge in advance, as a bridge's does.
+**Fix.** A message of a scale-down is never late. A first fix lifted the queue's mark instead, which [let late ones through](late-messages-pass-after-a-scale-down.md). The sender is known by the cluster's user, and by a session that does not acknowledge in advance, as a bridge's does.
 
-**Cost.** What a peer sends to that queue from then on is delivered too, if the device subscribes to its filter. That includes what the leaving broker still had in its bridge.
+**Cost.** What the leaving broker still had in its bridge counts as backlog too.
 
 **Test.** `StopsAndReturnsTest.aRetiredQueueTakesTheBacklogThatAScaleDownBrings`.

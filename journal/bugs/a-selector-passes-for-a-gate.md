@@ -8,6 +8,6 @@
 
 **Fix.** A retired queue's filter begins with `FALSE AND twinlog_retired IS NULL AND`. The short form of 0.8.0 counts only before the filter that Artemis gives to MQTT's queues. A copy must also have been made by the cluster's user, if Artemis has recorded its maker.
 
-**Cost.** If a broker of 0.8.0 scales down a retired queue that an operator had given a filter of their own, or none, the copy stays shut, as it did in 0.8.0. Upgrade a broker before you scale it down.
+**Cost.** A retired queue of 0.8.0 with an operator's filter [needed a fix of its own](a-scaled-down-filter-of-0-8-stays-shut.md).
 
 **Test.** `StopsAndReturnsTest.aSelectorThatBeginsLikeAGateIsLeftAlone`.

@@ -4,12 +4,12 @@
 
 **How it shows.**
 
-- An agent that restarts within about 35 s of a switch closes the devices whose tickets are older than the last change of any user.
+- An agent that restarts within 4 to 35 s of a switch closes the devices whose tickets are older than the last change of any user.
 - RabbitMQ's agent closes all connections if it was down during a forced switch, or started after the last commit that the new site has.
 
 **Cause.** The new site's change log has none of the old site's changes. So it cannot say what a user lost after a ticket's version, or what a forced switch has undone. The agent then closes what it cannot vouch for.
 
-**What has been tried.** Agents renew all tickets within half a minute of a switch, which is the reason for the 35 s. An agent that runs through a forced switch [remembers what it undid](a-forced-switch-closed-rabbitmqs-connections.md).
+**What has been tried.** Agents renew all tickets after a switch, 3,000 a second and within half a minute, which is the reason for that time. A fixed half minute had kept small fleets waiting too (`TicketRenewalTest`). An agent that runs through a forced switch [remembers what it undid](a-forced-switch-closed-rabbitmqs-connections.md).
 [Copying the change log itself](../standby.md#options-that-were-not-built) would end the first case. The standby's own log will not do: it has no old rows, and it merges the commits of a round, which hides a user that was disabled and enabled again.
 
 Four more designs were weighed on paper, and none was built, since each ends only a part:

@@ -15,6 +15,6 @@ The notice was only one of a kind. The adapter also publishes when it stamps a s
 | Give the adapter's notices a broker ID of their own | The store publishes the stamps, and the slower writes remain |
 | Drop only a number equal to the last | A hook that publishes between two matches would make a message arrive twice |
 
-**Cost.** One microtask for each client in each turn that delivers to it. An overtaken message arrives after the one that passed it.
+**Cost.** One microtask for each client in each turn that delivers to it. An overtaken message arrives after the one that passed it, [unless one client sent both](aedes-reorders-a-clients-messages.md).
 
 **Test.** The first three of `adapters/test/messages.test.js`. The third passed before the fix, and rules out the last option.

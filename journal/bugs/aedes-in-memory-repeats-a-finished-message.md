@@ -1,11 +1,13 @@
-# Aedes's store in memory delivers a finished message of QoS 2 again
+# Aedes's store in memory delivered a finished message of QoS 2 again
 
-**Found by** an independent test of the receipts. Aedes does it without the adapter too.
+**Fixed.** Found by an independent test of the receipts. Aedes does it without the adapter too.
 
-**How it shows.** A subscriber sends the PUBRECs of two messages, and then both PUBCOMPs. On its next connection it gets the second message again.
+**How it showed.** A subscriber sent the PUBRECs of two messages, and then both PUBCOMPs. On its next connection it got the second message again.
 
-**Cause.** By reading, the store takes the second PUBREL for the first, since neither has a broker's ID and count. So the second PUBLISH stays queued. Redis's store did not show it.
+**Cause.** The store tells packets apart by their broker's ID and count, and a PUBREL has neither. So it took the second PUBREL for the first, and the second PUBLISH stayed queued.
 
-**Why it is open.** No fix has been tried. The adapter could give each PUBREL an ID of its own.
+**Fix.** The adapter gives each PUBREL its packet identifier, negated, as its count. Redis's store has no such fault, and gets the packet unchanged.
 
-**Test.** None yet.
+**Cost.** None.
+
+**Test.** "gets no message again on memory whose exchange overlapped another" in `moves.test.js`.

@@ -10,4 +10,5 @@
 
 **What no fix can do.** A broker that is down, or has no way to look a session up, shows the same to the others whether it has a session for the ID or not. To admit a device is then to risk giving away another user's ID, with the topics that go with it, and a device that keeps no session does that too. So the refusal names the brokers and the command that accepts the risk.
 
-**Test.** `SessionsTest.aBrokerThatIsAwaitedIsAskedAboutEachIdThatHasNoKnownOwner`, and the last test of `older-sessions.test.js`.
+**Test.** `SessionsTest.aBrokerThatIsAwaitedIsAskedAboutEachIdThatHasNoKnownOwner`, and the first and last tests of `older-sessions.test.js`.
+The adapter's tests used to retry every CONNACK 3, which would have hidden a return of this bug. A count over all of them found 33 such refusals, each just after a restore. They now retry only within 30 s of a fault.

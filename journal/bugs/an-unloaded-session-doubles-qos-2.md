@@ -8,6 +8,6 @@
 
 **Fix.** Unreleased messages in the journal keep the ID's row and stamp, as a session does, and end as its numbers do: at a move or a clean start. If the row says that the device has been nowhere else, its next connection inherits their digests before the cache is deleted, which covers a crash too. A new message with an old number has another digest, or no DUP flag, and is published.
 
-**Cost.** Artemis has lost such a session's expiry, so the row stays until the device connects or the operator forgets the session.
+**Cost.** The plugin must [keep such a session's expiry](an-unloaded-session-never-expires.md).
 
 **Test.** `StopsAndReturnsTest.butItsRepeatIsStillKnown`, `thoughNotOnceItsDeviceHasReleasedItElsewhere` and `andItEndsWhenItsDeviceConnectsElsewhere`.
