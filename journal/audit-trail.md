@@ -33,6 +33,6 @@ A ring of refusals would let an anonymous flood push out the one refusal that ma
 
 ## Left out
 
-- **Trimming.** A cut by age trusts a wall clock to delete evidence, and a cut by command lets an intruder do it. At about 100 bytes an entry, neither was worth that yet.
+- **Trimming by age**, which trusts a wall clock to delete evidence. A [cut by command](bugs/the-trail-grew-for-ever.md) came later, for the root token alone.
 - **Values**, since no rule can tell which are secrets.
 - **Memory commits.** The wave makes a million a second, and a reset erases what they wrote.

@@ -21,9 +21,7 @@ Six independent tests tried to break the fixes on real processes. They found 20 
 - Seen once, on a crowded machine: with two of five seats at 28% of the speed, a kill of the lock manager stopped commits for 21.6 s. On 0.8.0 it was 29 s, at 35%.
 - Seen once, on a crowded machine: an Artemis did not start within 90 s, and a copy of 350 MB took 28 s.
 - A lease of 300 ms ended in one simulated case with a slow last spare and rotating relays.
-- With credentials, an era at an old site counts as an extra commit, and forces a new copy.
 - A link of 0.8.0 once did not end a reset primary's wait beside a fenced site with extra commits.
-- A backup whose last status call fails is marked as paired, even if the cluster never was.
 - A clustered Artemis run missed 2,973 messages whose only reader's broker had been stopped. It had no control.
 - By reading, `MergedFeed` may keep its reserve while a table that it holds back stays idle.
 - Not tried: real partitions between sites, brokers through a forced switch or through the ten minutes after which a cut-off node takes only root, a fault just after a trade of sources, kills of agents, and RabbitMQ clusters.

@@ -480,16 +480,19 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
-| [A lagging standby repeats entries of the trail](a-lagging-standby-repeats-entries.md) | Open |
-| [A large commit stalls on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Open |
-| [A standby keeps the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Open |
 | [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
 | [An unmarked copy restores below a switch](an-unmarked-copy-restores-below-a-switch.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
+| [A busy node failed its operators' requests](a-busy-node-failed-its-operators.md) | Fixed |
+| [A backup that lost its cluster was marked as paired](a-backup-that-lost-its-cluster-was-marked-as-paired.md) | Fixed |
 | [A forced promotion passed beside a distant primary](a-forced-promotion-passed-beside-a-distant-primary.md) | Fixed |
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
 | [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
+| [A standby kept the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Fixed |
+| [A lagging standby repeated entries of the trail](a-lagging-standby-repeats-entries.md) | Fixed |
+| [A large commit stalled on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
+| [A new client's revoked token waited for the primary](a-new-clients-revoked-token-waited-for-the-primary.md) | Fixed |
 | [A planned switch hid an era's gap](a-switch-hid-an-eras-gap.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |
 | [A primary that was rebuilt before the promotion ended watches](a-rebuilt-primary-ended-watches.md) | Fixed |
@@ -507,11 +510,14 @@ A bug that touches several parts stands under one of them.
 | [A standby that was taken back could be promoted below its primary](a-standby-that-was-taken-back-could-be-promoted-below.md) | Fixed |
 | [A standby trusted its wall clock](a-standby-trusted-its-wall-clock.md) | Fixed |
 | [A standby without credentials showed every row](a-standby-without-credentials-showed-every-row.md) | Fixed |
+| [A start that was cut short left a standby below its primary](a-start-that-was-cut-short-left-a-standby-below.md) | Fixed |
 | [A start without --discard dropped a new table](a-start-dropped-a-new-table.md) | Fixed |
 | [A switch from slow disks times out](a-switch-from-slow-disks-times-out.md) | Fixed |
 | [A waiting primary's replica served old rows as current](a-waiting-primarys-replica-served-old-rows.md) | Fixed |
 | [After a forced return, the other site's commits could not be exported](a-forced-return-hid-the-extra-commits.md) | Fixed |
 | [An era cut off the standby](an-era-cut-off-the-standby.md) | Fixed |
+| [An era's hold counted as an extra commit](an-eras-hold-counted-as-an-extra-commit.md) | Fixed |
+| [An old link followed through an era](an-old-link-followed-through-an-era.md) | Fixed |
 | [An export lacked a column that was dropped later](an-export-lacked-a-dropped-column.md) | Fixed |
 | [An HTTP watch took other rows after a switch](a-watch-took-other-rows-after-a-switch.md) | Fixed |
 | [An operator's epoch made two primaries](an-operators-epoch-made-two-primaries.md) | Fixed |
@@ -608,6 +614,8 @@ A bug that touches several parts stands under one of them.
 | [An import refused a header with spaces after `sep=;`](a-spaced-header-is-refused-after-a-hint.md) | Fixed |
 | [An import wiped a column that was added while it ran](s3-an-import-wipes-an-added-column.md) | Fixed |
 | [An order was missing from the trail if its node ended](an-order-ends-with-its-node.md) | Fixed |
+| [A refusal was missing from the trail if its node ended](a-refusal-ended-with-its-node.md) | Fixed |
+| [The audit trail grew for ever](the-trail-grew-for-ever.md) | Fixed |
 | [An upgrade ended the tokens past a new limit](op3-upgrade-ends-tokens-past-a-new-limit.md) | Fixed |
 | [`audit` failed beside a starting node](audit-fails-beside-a-starting-node.md) | Fixed |
 | [By default a tenant could gain more than it may give](a-tenant-gains-more-than-it-may-give.md) | Fixed |

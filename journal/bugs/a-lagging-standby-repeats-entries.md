@@ -1,11 +1,15 @@
-# A lagging standby repeats entries of the trail
+# A lagging standby repeated entries of the trail
 
-**Open.** Found by a review of [the fix for small pages](small-pages-repeated-the-trail.md).
+**Fixed.** **Found by** a review of [the fix for small pages](small-pages-repeated-the-trail.md).
 
-**How it shows.** A reader goes from the primary to a standby that has yet to copy all that it has read. It gets those entries again as they arrive.
+**How it showed.** A reader went from the primary to a standby that had yet to copy all that it had read. It got those entries again as they arrived.
 
-**Cause.** The first answer's `next` is a version of the standby, and says nothing of what the reader has had.
+**Cause.** The first answer's `next` was a version of the standby, which says nothing of what the reader has had.
 
-**What would fix it.** `next` could carry both versions, which changes its format. To give back the primary's version until the standby has passed it would make each poll read through all copied entries.
+**Fix.** Until its record has reached the reader's version, a standby answers with no entries and that same version. It reads nothing for that. A `next` with both versions was the other choice, but it changes the format, and is of no use back at the primary.
 
-**Test.** `AuditResumptionTest.aStandbyThatIsBehindTheReaderRepeatsNothing`, which is expected to fail.
+The reverse mistake was there too. A page could end at a version from before the site became a standby, which then passed for the primary's, so that copied entries were left out. No page ends at one now.
+
+**Cost.** Such a reader gets the standby's own entries only once that has caught up or is promoted.
+
+**Test.** `StandbysTrailTest`.

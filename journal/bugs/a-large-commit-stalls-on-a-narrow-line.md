@@ -1,13 +1,14 @@
-# A large commit stalls on a narrow line
+# A large commit stalled on a narrow line
 
-**Open**, for a link at the primary's site. **Found by** a review, and shown on real nodes behind a relay of 200 kB a second.
+**Fixed.** **Found by** a review, and shown on real nodes behind a relay of 200 kB a second.
 
-**How it shows.** After a commit of 3 MB the link says that it waits, and the standby has nothing more 130 s later.
+**How it showed.** After a commit of 3 MB the link said that it waits, and the standby had nothing more 130 s later.
 
-**Cause.** A link that reads across the line gave each page one call's timeout. A link that writes across it has its pings queued behind the request, and a client gives up a connection after 3 s of silence.
+**Cause.** A link that reads across the line gave each page one call's timeout. A link that writes across it had its pings queued behind the request, and a client gives up a connection after 3 s of silence.
 
-**What is fixed.** Each failure in a row doubles the link's timeout for pages and steps. Reading across the same line, the commit arrived after 30 s. So a link at the standby's site gets it through.
+**Fix.** Each failure in a row doubles the link's timeout for pages and steps. And a node sends a small reply ten times a second while a long frame arrives.
+The client counts its socket's progress already, but sees none: the buffers on the way take megabytes at once. Only the receiver knows, and its sign of life also serves older clients.
 
-**What should do.** A client could count its socket's progress with a large request as a sign of life. It has not been tried.
+**Cost.** A few bytes for each tenth of a second of such a frame.
 
-**Test.** None. The simulator's sockets deliver whole messages, and so show neither half.
+**Test.** `NarrowLineTest`.

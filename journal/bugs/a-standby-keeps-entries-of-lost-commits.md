@@ -1,12 +1,14 @@
-# A standby keeps the trail's entries of lost commits
+# A standby kept the trail's entries of lost commits
 
-**Open.** Found by an independent test of [the trail after a switch](the-trail-was-wrong-after-a-switch.md). No fix has been built yet.
+**Fixed.** **Found by** an independent test of [the trail after a switch](the-trail-was-wrong-after-a-switch.md).
 
-**How it shows.** The primary's disks go back behind a commit that the standby has, and the standby gets `start --discard`. Its trail still says `create table extra`, with no `discarded:`, though there is no such table.
+**How it showed.** The primary's disks went back behind a commit that the standby had, and the standby got `start --discard`. Its trail still said `create table extra`, with no `discarded:`.
 
-**Cause.** `ExtraCommits.lostAfter` knows where two primaries parted, but not how far a primary's disks went back. Neither site's record has that. To mark all that the standby copied would take the names from true entries.
+**Cause.** Neither site's record says how far a primary's disks went back.
 
-**What would fix it.** `start` could bisect the primary's change log for its last commit up to the standby's position. `SiteMarks` would need a second list, of origins: one step holds several commits, and in generation zero both sites use the same versions.
-A commit that was unsettled on the old disks can survive under another version, so a range of origins alone would mark it wrongly.
+**Fix.** The primary's own trail does. `start` asks it for its last note before the standby's position, and the commit that drops the tables stores that range of origins.
+A commit that was unsettled on the old disks survives under another version, so the range comes with a fingerprint of each such note. Bisecting the change log was the other choice, but that may be cut, and only notes outlast a new copy anyway.
 
-**Test.** `DiscardedCopiesTest`, which is expected to fail.
+**Cost.** One more call, and a few bytes in the site's record. Both sites need level 8.
+
+**Test.** `StandbysTrailTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** The standby notes when each table last changed, and an era's commit names no table.
 
-**Fix.** That commit counts as a change of every table. The link notes it, and so does the standby, since a link of 0.8.0 would not. So one of those two must be upgraded, which the changelog's steps ask for.
+**Fix.** That commit counts as a change of every table. The link notes it. One of 0.8.0 would not, and [gets a gap](an-old-link-followed-through-an-era.md).
 The first try knew that commit by its position of zero, and gave a gap at every planned switch: a fence also begins its epoch with a commit. So an era's now raises the schema's revision to one above the epoch.
 
 **Cost.** After a switch, a watch from before an era gets a gap even if nothing was lost, as it would at the old site.

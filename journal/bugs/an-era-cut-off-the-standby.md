@@ -6,6 +6,6 @@
 
 **Cause.** An era erased the change log.
 
-**Fix.** A paired site at feature level 8 keeps it, and logs the era's own changes as a commit. The chain of checksums tells a standby or a backup whether it has a commit that was lost. Watches still get a gap, since a bare version proves nothing. A first copy begins again, because its rows are ahead of the chain. A link of 0.8.0 does not know that, so upgrade links before a first copy.
+**Fix.** A paired site at feature level 8 keeps it, and logs the era's own changes as a commit. The chain of checksums tells a standby or a backup whether it has a commit that was lost. Watches still get a gap, since a bare version proves nothing. A first copy begins again, because its rows are ahead of the chain.
 
 **Test.** `LostSeatsTest`.

@@ -10,9 +10,11 @@
 | --- | --- |
 | Take the generation from the clock | An era's milliseconds need 41 of an epoch's 53 bits. A restore would have to pass every switch so far, so a restored cluster could not switch until the clock's next step, weeks later |
 | Jump by a fixed number of generations | Enough switches pass it, a few restores use up the range, and every restored cluster would count as paired |
-| Keep the generation in the machine's count of flushes | A reboot or another machine loses it, and both sites are gone by then |
+| Let a switch count in the epoch's low digits | Clients of 0.8.0 read the role from the high ones, and would take a standby for a primary |
 | Refuse every restore without `--epoch-above`, or the word that there never was a standby | This would end the bug. It stops every restore script of those who have no standby, during an outage, and they would add the word for good |
 
-None was built. The last is the only fix known.
+None was built. The last is the only whole fix known.
 
-**Test.** `SitePairingTest`.
+**What is fixed.** A seat of a pair leaves an empty file beside its count of flushes (`PairedClusters`), and `restore` and `recover` refuse without the flag where they find it. A reboot or another machine loses that.
+
+**Test.** `SitePairingTest`, for the refusal. `andRestoresAboveTheSwitchOnAnyOther` is expected to fail.

@@ -11,6 +11,7 @@ import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.BackedUpAudit;
 import io.twinlog.server.json.Problem;
 import io.twinlog.server.json.Records;
+import io.twinlog.standby.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +56,14 @@ final class AuditCommand extends ClientCommand {
     @Nullable
     Path backup;
 
+    @Option(
+            names = "--trim-through",
+            paramLabel = "VERSION",
+            description =
+                    "Print nothing, and delete the lasting entries through this version. It needs the root token.")
+    @Nullable
+    String trimmedThrough;
+
     private final TextTable text = new TextTable("TIME", "VERSION", "CREDENTIAL", "ADDRESS", "ACTION", "WHAT");
     private boolean hasReachedCommits;
     private long siteId;
@@ -63,6 +72,9 @@ final class AuditCommand extends ClientCommand {
 
     @Override
     int run(Twinlog db) throws IOException, InterruptedException {
+        if (trimmedThrough != null) {
+            return trim(db, Version.parse(trimmedThrough));
+        }
         String start = after == null && since == null && follows
                 ? new Operator(db).status().join().version()
                 : after;
@@ -101,6 +113,22 @@ final class AuditCommand extends ClientCommand {
             Thread.sleep(page.more() ? 0 : POLL_MILLIS);
         }
     }
+
+    private int trim(Twinlog db, Version through) {
+        boolean selects = since != null || after != null || !credential.isEmpty() || !table.isEmpty();
+        if (selects || follows || actionsOnly || backup != null) {
+            throw ErrorCode.BAD_REQUEST.failure(
+                    "--trim-through deletes all entries up to its version, so it takes no option that selects some");
+        }
+        Version last = new Site(db).trimTrail(through).join();
+        boolean isEmpty = last.equals(Version.ZERO);
+        return report(
+                Records.json(new Trimmed(isEmpty ? null : last.toString())),
+                isEmpty ? "no lasting entry is that old" : "deleted the lasting entries through version " + last);
+    }
+
+    /** @param deletedThrough null if there was nothing to delete */
+    public record Trimmed(@Nullable String deletedThrough) {}
 
     private boolean hasChangedSite(Twinlog db) {
         long before = siteId;

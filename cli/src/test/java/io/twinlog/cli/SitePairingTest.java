@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.cli.operate.Fixtures;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
@@ -15,6 +16,7 @@ import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.server.admin.SiteNodes;
+import io.twinlog.server.storage.PairedClusters;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
 import io.twinlog.transactions.site.SiteView;
@@ -370,18 +372,75 @@ class SitePairingTest {
         run(0, "restore --from " + backup + " --data " + folder.resolve("restored"));
     }
 
-    @Test
-    @KnownBug(journal = "an-unmarked-copy-restores-below-a-switch", failsWith = "the restored epoch")
-    void aCopyFromBeforeTheMarkRestoresAboveASwitch() throws Exception {
-        Place east = open("east");
+    /** Returns a copy of a backup from before the mark, after a switch. */
+    private Path unmarkedCopyOf(Place east) throws Exception {
         Place west = open("west");
         Path backup = folder.resolve("east.backup");
         backUp(east, backup);
         Path copy = Files.copy(backup, folder.resolve("copy"));
         run(0, "standby start --old-backups " + backup + west.options() + east.asOther());
         whileLinked(east, west, () -> switchTo(west, east));
+        return copy;
+    }
+
+    @Test
+    void aCopyFromBeforeTheMarkIsRefusedOnAMachineThatHasSeenThePair() throws Exception {
+        Path copy = unmarkedCopyOf(open("east"));
+
+        assertThat(run(1, "restore --from " + copy + " --data " + folder.resolve("refused")))
+                .contains("--epoch-above");
+    }
+
+    @Test
+    @KnownBug(journal = "an-unmarked-copy-restores-below-a-switch", failsWith = "the restored epoch")
+    void andRestoresAboveTheSwitchOnAnyOther() throws Exception {
+        Place east = open("east");
+        Path copy = unmarkedCopyOf(east);
+        try (Twinlog db = east.connect()) {
+            for (Path memory :
+                    PairedClusters.filesOf(new Site(db).look().join().record().sharedId())) {
+                Files.deleteIfExists(memory);
+            }
+        }
 
         assertThat(epochOfRestored(copy, "")).as("the restored epoch").isGreaterThan(Generations.start(2));
+    }
+
+    @Test
+    void aNewClientIsToldOfItsRevocationAlthoughTheStandbyStillTakesTheToken() throws Exception {
+        Place east = secured("east");
+        Place west = secured("west");
+        pairWithClient(east, west).close();
+        run(1, "credentials revoke app" + east.options());
+
+        try (Twinlog db = Twinlog.options(List.of(east.address(), west.address()))
+                .tokenFile(folder.resolve("app.token"))
+                .timeout(Duration.ofSeconds(60))
+                .connect()) {
+            assertThat(catchThrowableOfType(
+                                    TwinlogException.class, () -> db.reads().count(Scan.of("users")))
+                            .code())
+                    .isEqualTo(ErrorCode.UNAUTHENTICATED);
+        }
+    }
+
+    @Test
+    void onlyTheRootTokenTrimsTheTrail() throws Exception {
+        Place east = secured("east");
+        Path token = folder.resolve("admin.token");
+        run(0, "credentials add ada admin:* --to " + token + east.options());
+        String trim = "audit --trim-through "
+                + audit(east, " --actions").getLast().get("version").asText();
+
+        assertThat(exitCodeOf(trim + " --connect " + east.address() + " --token-file " + token))
+                .isNotZero();
+        assertThat(run(2, trim + " --credential ada" + east.options())).contains("selects");
+        assertThat(run(0, "audit --actions" + east.options())).contains("set credential");
+
+        run(0, trim + east.options());
+        assertThat(run(0, "audit --actions" + east.options()))
+                .contains("trim audit trail", "only the root token")
+                .doesNotContain("set credential");
     }
 
     @Test

@@ -116,15 +116,6 @@ class StandbyTest {
         }
     }
 
-    /** These routes have three seconds, which a crowded machine may need for the largest transaction alone. */
-    private static Http.Reply answerOf(Http http, String method, String path, String body) {
-        Http.Reply reply;
-        do {
-            reply = http.send(method, path, body);
-        } while (reply.body().at("/error/message").asText().matches(".*(in time|too busy to answer).*"));
-        return reply;
-    }
-
     private static JsonNode status(Site site) {
         return site.http().get("/v1/status").body().path("site");
     }
@@ -187,7 +178,8 @@ class StandbyTest {
             checkRightsAndRefusals(east, west, token);
 
             for (Site site : List.of(east, west)) {
-                String manager = answerOf(site.http(), "GET", "/v1/status", "")
+                String manager = site.http()
+                        .get("/v1/status")
                         .ok()
                         .at("/lockManager/node")
                         .asText();
@@ -206,7 +198,8 @@ class StandbyTest {
             awaitWrites();
             west.cluster.kill();
             awaitSilence(east);
-            Version last = Version.parse(answerOf(east.http(), "POST", "/v1/site/promote", "{\"force\": true}")
+            Version last = Version.parse(east.http()
+                    .send("POST", "/v1/site/promote", "{\"force\": true}")
                     .ok()
                     .get("lastCommit")
                     .asText());
@@ -235,9 +228,8 @@ class StandbyTest {
     }
 
     private static void checkRightsAndRefusals(Site primary, Site standby, String token) {
-        answerOf(primary.http(token), "POST", "/v1/site/fence", "").refused(403, "forbidden");
-        answerOf(standby.http(), "POST", "/v1/site/promote", "{\"epochAbove\": 0}")
-                .refused(400, "bad_request");
+        primary.http(token).send("POST", "/v1/site/fence", "").refused(403, "forbidden");
+        standby.http().send("POST", "/v1/site/promote", "{\"epochAbove\": 0}").refused(400, "bad_request");
         assertThat(standby.http()
                         .tx("{\"op\": \"delete\", \"table\": \"counts\", \"key\": {\"id\": \"total\"}}")
                         .refused(503, "unavailable"))

@@ -106,7 +106,7 @@ public final class Node implements AutoCloseable {
     }
 
     public AuditReads auditReads(AuditReads.Query query) {
-        return new AuditReads(tableStore, disk, query);
+        return new AuditReads(tableStore, disk, cluster.clusterId(), query);
     }
 
     public AuditCourier auditCourier() {

@@ -39,6 +39,11 @@ public interface Access {
     /** Whether it may end leases that are not its own. */
     boolean isAdmin();
 
+    /** Whether it has shown the root token, or needs no credential. */
+    default boolean isRoot() {
+        return principal().isEmpty();
+    }
+
     boolean mayRead(String table);
 
     void check(Program program);

@@ -35,10 +35,11 @@ public sealed interface Reply {
      * The node closes the connection after this.
      *
      * @param siteId from version 7, the own id of a cluster that does not know the token. Otherwise zero
+     * @param primaryOf with that, the id that its pair shares, if it is the primary of one. Otherwise zero
      */
-    record Rejected(ErrorCode code, String message, long siteId) implements Reply {
+    record Rejected(ErrorCode code, String message, long siteId, long primaryOf) implements Reply {
         public Rejected(ErrorCode code, String message) {
-            this(code, message, 0);
+            this(code, message, 0, 0);
         }
     }
 

@@ -7,15 +7,22 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.execute.CredentialHolders;
 import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.Branch;
 import io.twinlog.transactions.state.ChangePosition;
+import io.twinlog.transactions.state.CredentialChanges;
+import io.twinlog.transactions.state.CredentialHold;
 import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord.Phase;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +34,10 @@ public final class ExtraCommits {
     private final Version until;
     private final Schema schema;
     private final int holdersId;
+    private final int credentialsId;
+    /** The keys of the holds that its eras have put on the credentials since. */
+    private final SortedSet<byte[]> holds = new TreeSet<>(Arrays::compare);
+
     private SiteProgress progress;
     private boolean isOver;
 
@@ -34,11 +45,14 @@ public final class ExtraCommits {
         this.old = old;
         this.until = until;
         this.schema = schema;
-        this.holdersId = schema.find(CredentialHolders.TABLE.name())
-                .map(table -> table.id())
-                .orElse(-1);
+        this.holdersId = idOf(CredentialHolders.TABLE.name());
+        this.credentialsId = idOf(CredentialChanges.TABLE);
         this.shared = shared;
         this.progress = SiteProgress.at(shared.inOld);
+    }
+
+    private int idOf(String table) {
+        return schema.find(table).map(Table::id).orElse(-1);
     }
 
     public static CompletableFuture<ExtraCommits> of(Site old, Site successor) {
@@ -130,10 +144,30 @@ public final class ExtraCommits {
             }
             page.records().forEach(record -> progress = progress.with(record.commit()));
             isOver = page.through().compareTo(until) >= 0;
-            return page.records().stream()
-                    .filter(record -> changesTables(record.commit()))
-                    .toList();
+            page.records().stream()
+                    .filter(record -> record.commit().beginsEra())
+                    .forEach(this::noteHolds);
+            return page.records().stream().filter(this::changesTables).toList();
         });
+    }
+
+    private void noteHolds(RedoRecord era) {
+        holds.addAll(keysOf(era, credentialsId));
+    }
+
+    private static List<byte[]> keysOf(RedoRecord record, int tableId) {
+        List<byte[]> keys = new ArrayList<>();
+        TableRows.allOf(record).stream()
+                .filter(part -> part.tableId() == tableId)
+                .forEach(part -> part.forEach((key, _) -> keys.add(key)));
+        return keys;
+    }
+
+    /** For a site with no extra commit that follows from this epoch on. A standby's hold, which the link ends, replaces its own. */
+    List<TableRows> rowsToFollowIn(long epoch) {
+        return holds.isEmpty()
+                ? List.of()
+                : List.of(new TableRows(credentialsId, CredentialHold.ofStandby(epoch, List.copyOf(holds))));
     }
 
     CompletableFuture<Boolean> exist() {
@@ -141,8 +175,11 @@ public final class ExtraCommits {
                 found.isEmpty() && !isOver ? exist() : CompletableFuture.completedFuture(!found.isEmpty()));
     }
 
-    private boolean changesTables(LoggedCommit commit) {
-        return commit.parts().stream().anyMatch(part -> isShared(part.tableId()))
+    /** An era's hold is no change, and nor is its confirmation. */
+    private boolean changesTables(RedoRecord record) {
+        LoggedCommit commit = record.commit();
+        return commit.parts().stream().anyMatch(part -> isShared(part.tableId()) && part.tableId() != credentialsId)
+                || !holds.containsAll(keysOf(record, credentialsId))
                 || (commit.schemaChange() instanceof SchemaChange.Edit change
                         && !(change.edit().tables().isEmpty()
                                 && change.edit().droppedIds().isEmpty()));

@@ -172,7 +172,7 @@ public final class Link {
         } else if (own.is(Phase.FENCED)) {
             return rejoin(standby, own, source);
         } else if (!outranks(own, source)) {
-            return outrank(standby, own, own.record().phase(), own.record().progress(), source);
+            return outrank(standby, own, source);
         } else if (own.is(Phase.EMPTY)) {
             return own.tables() > 0
                     ? Sites.enlist(standby, own, source, Proviso.STILL_COPYING)
@@ -195,10 +195,16 @@ public final class Link {
     }
 
     /** A standby takes nothing from a primary until it has a later generation, so that its promotion outranks that one. */
-    private CompletableFuture<?> outrank(
-            Site standby, SiteView own, Phase phase, SiteProgress progress, SiteView source) {
-        long epoch = Generations.start(source.generation() | 1);
-        return write(standby, own, new SiteRequest.Follow(own.record().turning(phase, epoch, progress)));
+    private CompletableFuture<?> outrank(Site standby, SiteView own, SiteView source) {
+        SiteRecord record = own.record();
+        return write(
+                standby,
+                own,
+                new SiteRequest.Follow(record.turning(record.phase(), epochAbove(source), record.progress())));
+    }
+
+    private static long epochAbove(SiteView source) {
+        return Generations.start(source.generation() | 1);
     }
 
     private CompletableFuture<?> write(Site standby, SiteView own, SiteRequest.Follow step) {
@@ -211,22 +217,25 @@ public final class Link {
     private CompletableFuture<?> rejoin(Site old, SiteView own, SiteView successor) {
         return CompletableFuture.completedFuture(old)
                 .thenCompose(_ -> ExtraCommits.of(old, own, successor))
-                .thenCompose(ExtraCommits::exist)
-                .thenApply(exist ->
-                        exist ? "it has commits that the primary lacks. See them with: twinlog standby export" : "")
-                .exceptionallyCompose(error -> codeOf(error) == ErrorCode.CONDITION_FAILED
-                        ? CompletableFuture.completedFuture(
-                                TwinlogException.unwrap(error).getMessage())
-                        : CompletableFuture.failedFuture(error))
-                .thenCompose(
-                        problem -> (problem.isEmpty() ? followFromShared(old, own, successor) : stop(old, own, problem))
-                                .thenApply(_ -> true));
+                .thenCompose(extra -> extra.exist()
+                        .thenCompose(exist -> exist
+                                ? stop(
+                                                old,
+                                                own,
+                                                "it has commits that the primary lacks. See them with: twinlog standby export")
+                                        .thenApply(_ -> true)
+                                : followFromShared(old, own, successor, extra).thenApply(_ -> true)))
+                .exceptionallyCompose(error -> TwinlogException.unwrap(error) instanceof Failure unknown
+                                && unknown.code() == ErrorCode.CONDITION_FAILED
+                        ? stop(old, own, String.valueOf(unknown.getMessage())).thenApply(_ -> true)
+                        : CompletableFuture.failedFuture(error));
     }
 
-    private CompletableFuture<?> followFromShared(Site old, SiteView own, SiteView successor) {
+    private CompletableFuture<?> followFromShared(Site old, SiteView own, SiteView successor, ExtraCommits extra) {
         SiteProgress start =
                 SiteProgress.at(ExtraCommits.lastShared(own, successor).inSuccessor());
-        return outrank(old, own, Phase.FOLLOWING, start, successor);
+        SiteRecord next = own.record().turning(Phase.FOLLOWING, epochAbove(successor), start);
+        return write(old, own, new SiteRequest.Follow(next, extra.rowsToFollowIn(next.epoch()), null, List.of()));
     }
 
     /** A new copy would destroy the only other one, and perhaps commits that the primary has lost. So it is the operator's to order. */

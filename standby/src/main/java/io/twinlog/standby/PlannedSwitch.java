@@ -18,7 +18,7 @@ record PlannedSwitch(Site standby, Site primary) {
         return awaitLink(own, own)
                 .thenCompose(now -> now.is(Phase.PRIMARY)
                         ? standby.promote(false, 0)
-                        : fence(Site.CALLS_PER_TURN)
+                        : primary.fence()
                                 .thenCompose(_ -> standby.look())
                                 .thenCompose(view -> standby.promote(
                                         new SiteRequest.Promote(false, 0, view.nowMillis()),
@@ -39,13 +39,5 @@ record PlannedSwitch(Site standby, Site primary) {
                 : standby.pause(BETWEEN_LOOKS.toNanos())
                         .thenCompose(_ -> standby.look())
                         .thenCompose(next -> awaitLink(first, next));
-    }
-
-    /** A fence whose outcome is unknown may still come to hold, so it is not left at that. */
-    private CompletableFuture<SiteView> fence(int tries) {
-        return primary.fence()
-                .exceptionallyCompose(error -> tries > 1 && Link.codeOf(error) == ErrorCode.UNKNOWN_OUTCOME
-                        ? fence(tries - 1)
-                        : CompletableFuture.failedFuture(error));
     }
 }

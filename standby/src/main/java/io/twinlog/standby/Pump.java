@@ -1,7 +1,6 @@
 package io.twinlog.standby;
 
 import io.twinlog.protocol.Version;
-import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
@@ -116,8 +115,7 @@ final class Pump {
 
     private void take(SiteRecord before, Round round) {
         Batch batch = new Batch(
-                before.with(before.marks().forcedAt(round.view.record().marks().forcedEpoch())),
-                standby.db().protocolVersion() >= Wire.RELEASE_0_9_VERSION);
+                before.with(before.marks().forcedAt(round.view.record().marks().forcedEpoch())), standby.isAtLevel8());
         round.page.records().forEach(batch::add);
         if (round.copied != null) {
             batch.add(round.copied);

@@ -13,6 +13,7 @@ import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.Holder;
 import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.site.SiteView;
+import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.RedoPage;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
@@ -35,6 +36,18 @@ public record Site(Twinlog db) {
 
     /** Ends its writes. It completes once that holds. */
     public CompletableFuture<SiteView> fence() {
+        return fence(CALLS_PER_TURN);
+    }
+
+    /** A fence whose outcome is unknown may still come to hold, so it is not left at that. */
+    private CompletableFuture<SiteView> fence(int tries) {
+        return fenceOnce()
+                .exceptionallyCompose(error -> tries > 1 && Link.codeOf(error) == ErrorCode.UNKNOWN_OUTCOME
+                        ? fence(tries - 1)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<SiteView> fenceOnce() {
         return look().thenCompose(view -> {
             if (view.is(Phase.PRIMARY) && !view.record().wasEverPaired()) {
                 // Its promotion would leave the generation in which its backups restore.
@@ -60,22 +73,35 @@ public record Site(Twinlog db) {
     }
 
     /**
-     * The proof takes some rounds of the link, however slow those are. So the order is repeated while they go on.
+     * The proof takes some rounds of the link, however slow those are. So the order is repeated while they go on. A forced one needs
+     * their silence, which can also outlast a call, and is repeated while that does.
      *
      * @param isFenced whether the other site is known to be
      */
     CompletableFuture<SiteView> promote(
             SiteRequest.Promote order, SiteView before, Function<SiteView, CompletableFuture<Boolean>> isFenced) {
+        return promote(order, before, isFenced, CALLS_PER_TURN);
+    }
+
+    private CompletableFuture<SiteView> promote(
+            SiteRequest.Promote order,
+            SiteView before,
+            Function<SiteView, CompletableFuture<Boolean>> isFenced,
+            int quietTries) {
         return order(order).exceptionallyCompose(error -> {
             ErrorCode code = Link.codeOf(error);
-            return !code.retryable() && code != ErrorCode.UNKNOWN_OUTCOME
-                    ? CompletableFuture.failedFuture(error)
-                    : look().thenCompose(now -> isFenced.apply(now)
-                            .thenCompose(fenced ->
-                                    now.record().serial() > before.record().serial()
-                                                    && (now.is(Phase.PRIMARY) ? !now.awaitsOther() : fenced)
-                                            ? promote(order, now, isFenced)
-                                            : CompletableFuture.failedFuture(error)));
+            if (!code.retryable() && code != ErrorCode.UNKNOWN_OUTCOME) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return look().thenCompose(now -> isFenced.apply(now).thenCompose(fenced -> {
+                if (now.record().serial() > before.record().serial()) {
+                    boolean goesOn = now.is(Phase.PRIMARY) ? !now.awaitsOther() : fenced;
+                    return goesOn ? promote(order, now, isFenced, quietTries) : CompletableFuture.failedFuture(error);
+                }
+                return quietTries > 1 && order.isForced() && now.is(Phase.FOLLOWING)
+                        ? promote(order, now, isFenced, quietTries - 1)
+                        : CompletableFuture.failedFuture(error);
+            }));
         });
     }
 
@@ -91,6 +117,29 @@ public record Site(Twinlog db) {
 
     public CompletableFuture<SiteView> forget(List<Holder> holders) {
         return ask(new SiteRequest.ForgetHolders(holders));
+    }
+
+    /** Deletes the audit trail's lasting entries through a version. It completes with the last that it has deleted, or with zero. */
+    public CompletableFuture<Version> trimTrail(Version through) {
+        return trimTrail(Version.ZERO, through);
+    }
+
+    private CompletableFuture<Version> trimTrail(Version deleted, Version through) {
+        return send(new SiteRequest.TrimTrail(through))
+                .thenApply(result -> Version.read(new ByteSource(result.encoded())))
+                .thenCompose(reached -> reached.equals(Version.ZERO)
+                        ? CompletableFuture.completedFuture(deleted)
+                        : trimTrail(reached, through));
+    }
+
+    CompletableFuture<LostCopies> lostAmong(Version copiedThrough) {
+        return send(new SiteRequest.ReadLost(copiedThrough))
+                .thenApply(result -> LostCopies.read(new ByteSource(result.encoded())));
+    }
+
+    /** Only once the site has answered. */
+    boolean isAtLevel8() {
+        return db.protocolVersion() >= Wire.RELEASE_0_9_VERSION;
     }
 
     /** For a request that was decided by a view, and must not run once that is out of date. */
@@ -144,12 +193,13 @@ public record Site(Twinlog db) {
                 ? CompletableFuture.completedFuture(true)
                 : db.tables().schemaAsync();
         return met.thenCompose(_ -> {
-            if (db.protocolVersion() < Wire.RELEASE_0_8_VERSION) {
+            if (request.needsLevel8() && !isAtLevel8()) {
+                throw SiteRequest.levelTooLow();
+            } else if (db.protocolVersion() < Wire.RELEASE_0_8_VERSION) {
                 throw ErrorCode.BAD_REQUEST.failure("a standby needs feature level 7 at both sites");
             }
             byte[] encoded = request.encode();
-            if (db.protocolVersion() < Wire.RELEASE_0_9_VERSION
-                    && encoded.length > Wire.RELEASE_0_8_FRAME_BYTES - 2 * Wire.BATCH_BYTES) {
+            if (!isAtLevel8() && encoded.length > Wire.RELEASE_0_8_FRAME_BYTES - 2 * Wire.BATCH_BYTES) {
                 throw ErrorCode.TOO_LARGE.failure("a commit of " + encoded.length
                         + " bytes needs feature level 8 here. Finish this site's upgrade");
             }

@@ -8,6 +8,7 @@ import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.CredentialHold;
+import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class Sites {
 
     /** Fails as {@link #start} would, and changes nothing. */
     public static CompletableFuture<?> checkStart(Site standby, Site primary, boolean discards) {
-        return withViews(standby, primary, (own, theirs) -> provisoFor(standby, own, theirs, discards));
+        return withViews(standby, primary, (own, theirs) -> provisoFor(standby, own, primary, theirs, discards));
     }
 
     /**
@@ -39,26 +40,40 @@ public final class Sites {
         return withViews(
                 standby,
                 primary,
-                (own, theirs) -> provisoFor(standby, own, theirs, discards)
+                (own, theirs) -> provisoFor(standby, own, primary, theirs, discards)
                         .thenCompose(proviso -> proviso.isEmpty()
                                 ? pairAgain(standby, own, primary, theirs)
-                                : pairAndEnlist(standby, own, primary, theirs, proviso.get())));
+                                : outrankIfGivenUp(standby, own, theirs)
+                                        .thenCompose(ready ->
+                                                pairAndEnlist(standby, ready, primary, theirs, proviso.get()))));
     }
 
     /** Empty if it is the standby already. */
     private static CompletableFuture<Optional<Proviso>> provisoFor(
-            Site standby, SiteView own, SiteView theirs, boolean discards) {
+            Site standby, SiteView own, Site primary, SiteView theirs, boolean discards) {
         checkMayFollow(own, theirs);
         if (!discards
                 && own.record().otherId() == theirs.record().siteId()
                 && !own.record().phase().hasOwnTables()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        Proviso proviso = new Proviso(discards, true, standby.db().seats(), ExtraCommits.lostAfter(own, theirs));
-        return standby.schema().thenCombine(standby.holders(), (schema, holders) -> {
-            proviso.check(schema, holders);
-            return Optional.of(proviso);
+        return lostCopies(own, primary, theirs).thenCompose(lost -> {
+            Proviso proviso =
+                    new Proviso(discards, true, standby.db().seats(), ExtraCommits.lostAfter(own, theirs), lost);
+            return standby.schema().thenCombine(standby.holders(), (schema, holders) -> {
+                proviso.check(schema, holders);
+                return Optional.of(proviso);
+            });
         });
+    }
+
+    private static CompletableFuture<LostCopies> lostCopies(SiteView own, Site primary, SiteView theirs) {
+        boolean hasCopies = own.record().otherId() == theirs.record().siteId()
+                && !own.record().phase().hasOwnTables()
+                && primary.isAtLevel8();
+        return hasCopies
+                ? primary.lostAmong(own.record().progress().position().version())
+                : CompletableFuture.completedFuture(LostCopies.NONE);
     }
 
     /** A standby that was given up goes on from where it was, if the primary's change log still reaches there. */
@@ -69,12 +84,20 @@ public final class Sites {
                         .thenCompose(ready -> pair(ready, primary, theirs).thenApply(_ -> ready));
     }
 
+    /** The order may be cut short once the primary is paired. The standby then still has its tables, and can be promoted. */
+    private static CompletableFuture<SiteView> outrankIfGivenUp(Site standby, SiteView own, SiteView theirs) {
+        boolean isGivenUp = own.is(Phase.FOLLOWING)
+                && own.record().sharedId() == theirs.record().sharedId()
+                && !own.isPairedWith(theirs);
+        return isGivenUp ? outrankAndHold(standby, own, theirs) : CompletableFuture.completedFuture(own);
+    }
+
     /** The primary may have changed its generation or revoked a token meanwhile, and can be lost before a link has brought that. */
     private static CompletableFuture<SiteView> outrankAndHold(Site standby, SiteView own, SiteView theirs) {
         long epoch = Math.max(own.epoch() + 1, Generations.start(theirs.generation() | 1));
         SiteRecord next =
                 own.record().turning(own.record().phase(), epoch, own.record().progress());
-        byte[] hold = CredentialHold.asRow(CredentialHold.OF_STANDBY + "-" + epoch);
+        byte[] hold = CredentialHold.ofStandby(epoch, List.of());
         return standby.schema().thenCompose(schema -> {
             List<TableRows> rows = schema.find(CredentialChanges.TABLE).stream()
                     .map(table -> new TableRows(table.id(), hold))

@@ -7,6 +7,7 @@ import io.twinlog.launcher.command.Progress;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Limits;
 import io.twinlog.server.admin.BackupSource;
+import io.twinlog.server.admin.NodeStatus;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
 import io.twinlog.server.backup.FolderAudit;
@@ -74,6 +75,9 @@ public final class BackupCommand implements Callable<Integer> {
     private boolean follow;
 
     private boolean toStandardOutput;
+    /** Whether the present backup's tables know of the standby themselves. */
+    private boolean wasPaired;
+
     private volatile String state = "looking for a node";
 
     @Override
@@ -141,10 +145,10 @@ public final class BackupCommand implements Callable<Integer> {
         long beganNanos = System.nanoTime();
         try (Progress _ = new Progress(() -> state)) {
             long index = committedIndex(db);
-            boolean wasPaired = isPaired(db.withTimeout(POSITION_TIMEOUT), false);
+            wasPaired = isSurelyPaired(db);
             String address = copyFromAnyNode(db, index);
-            // A standby that was started meanwhile has not found this file to mark.
-            if (!wasPaired && isPaired(db, true)) {
+            // A start that looked for it just as the draft got its name has found neither.
+            if (!wasPaired && isSurelyPaired(db)) {
                 PairingMark.putOn(file);
             }
             if (toStandardOutput) {
@@ -158,14 +162,15 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    /** A backup does not fail for want of this answer. */
-    private static boolean isPaired(Twinlog db, boolean ifUnknown) {
-        return new Operator(db)
+    private static boolean isSurelyPaired(Twinlog db) {
+        return new Operator(db.withTimeout(POSITION_TIMEOUT))
                 .status()
-                .handle((status, error) -> error != null
-                        ? ifUnknown
-                        : status.site() != null && status.site().otherSite() != null)
+                .handle((status, error) -> error == null && isPaired(status))
                 .join();
+    }
+
+    private static boolean isPaired(NodeStatus status) {
+        return status.site() != null && status.site().otherSite() != null;
     }
 
     private void tellCluster(Twinlog db, Duration age) {
@@ -262,29 +267,55 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private static int levelOf(Twinlog node) throws InterruptedIOException {
-        return awaitWhileAlive(node, new Operator(node).status()).features().level();
+        return statusOf(node).features().level();
+    }
+
+    private static NodeStatus statusOf(Twinlog node) throws InterruptedIOException {
+        return awaitWhileAlive(node, new Operator(node).status());
     }
 
     private void copyBy(Twinlog node, long index, String action) throws IOException {
         long total = begin(node, index, action);
         // The level is read after the checkpoint is made. It never falls, so it covers all that the checkpoint holds.
         int level = levelOf(node);
-        long[] copied = {0};
-        Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
-        BackupFile.Source parts = number -> {
+        BackupFile.Source parts = new Parts(node, total);
+        if (action.equals(BackupSource.BEGIN_ROWS)) {
+            BackupFile.writeFromRows(file, level, parts);
+        } else {
+            BackupFile.write(file, level, parts);
+        }
+    }
+
+    private final class Parts implements BackupFile.Source {
+        private final Twinlog node;
+        private final long totalBytes;
+        private final Queue<CompletableFuture<String>> asked = new ArrayDeque<>();
+        private long copiedBytes;
+
+        Parts(Twinlog node, long totalBytes) {
+            this.node = node;
+            this.totalBytes = totalBytes;
+        }
+
+        @Override
+        public byte[] part(int number) throws IOException {
             while (asked.size() < PARTS_IN_FLIGHT) {
                 asked.add(node.adminAsync(BackupSource.READ, Integer.toString(number + asked.size())));
             }
             String quoted = awaitWhileAlive(node, asked.remove());
             byte[] part = Base64.getDecoder().decode(quoted.substring(1, quoted.length() - 1));
-            copied[0] += part.length;
-            state = "copied %,d%s MiB".formatted(copied[0] >> 20, total == 0 ? "" : " of %,d".formatted(total >> 20));
+            copiedBytes += part.length;
+            state = "copied %,d%s MiB"
+                    .formatted(copiedBytes >> 20, totalBytes == 0 ? "" : " of %,d".formatted(totalBytes >> 20));
             return part;
-        };
-        if (action.equals(BackupSource.BEGIN_ROWS)) {
-            BackupFile.writeFromRows(file, level, parts);
-        } else {
-            BackupFile.write(file, level, parts);
+        }
+
+        /** A standby that is started from now on marks the draft itself. So this answer is the copy's last part, and no guess can replace it. */
+        @Override
+        public void onWhole(Path draft) throws IOException {
+            if (!wasPaired && isPaired(statusOf(node))) {
+                PairingMark.putOn(draft);
+            }
         }
     }
 

@@ -2,10 +2,12 @@ package io.twinlog.cli.operate;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.server.admin.AdminActions;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.ChangeWriter;
@@ -62,6 +64,7 @@ final class BackupFollower {
     private long nextListingNanos = System.nanoTime();
     private int copiesSinceCurrent;
     private int copiesToMend;
+    private int coveredLevel;
     private long clockEpoch;
     private @Nullable Future<Optional<FolderAudit.Fault>> auditing;
     private long nextAuditNanos = System.nanoTime();
@@ -120,6 +123,7 @@ final class BackupFollower {
         long askedMillis = surelyReached(lockManagerMillis.getAsLong());
         Runnable onCaughtUp = askedNanos - nextListingNanos >= 0 ? writer.beginCatchingUp() : null;
         Version until = db.reads().version();
+        coverLevel();
         boolean clockIsNew = false;
         for (boolean current = false; !current; ) {
             ChangePosition end = writer.end();
@@ -160,6 +164,24 @@ final class BackupFollower {
         Thread.sleep(
                 Math.max(0, PERIOD.minusNanos(System.nanoTime() - askedNanos).toMillis()));
         return true;
+    }
+
+    /**
+     * Files of changes name no level. So before one gets a commit of a later level, the folder gets a full backup of that level, at which
+     * an earlier release refuses it.
+     */
+    private void coverLevel() throws IOException, InterruptedException {
+        int level = levelShownBy(db.protocolVersion());
+        if (level > coveredLevel && writer.end() != null && writer.hasOnlyFullBackupsBelow(level)) {
+            warnings.accept("The cluster has been upgraded, so the backup takes a new full one. It has no gap there.");
+            untilDone(fullBackups::take, warnings);
+        }
+        coveredLevel = level;
+    }
+
+    /** A node names a protocol version only once the cluster has its level. */
+    private static int levelShownBy(int protocolVersion) {
+        return FeatureLevel.RELEASE_0_9 - (Wire.RELEASE_0_9_VERSION - protocolVersion);
     }
 
     /** An audit may read a whole backup, so commits go on being saved beside it. */

@@ -15,6 +15,7 @@ import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.FreePorts;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
@@ -63,6 +64,22 @@ class BackupTest {
                         .toList());
         assertThat(keys(db, "clients")).isEmpty();
         return count;
+    }
+
+    @Test
+    void oneThatLosesItsClusterAtTheEndIsNotMarkedAsPaired() throws IOException {
+        int firstPort = FreePorts.find(3);
+        Path backup = folder.resolve("backup");
+        NodeSpec node = NodeSpec.onLoopback(1, firstPort)
+                .getFirst()
+                .withFlags(List.of("--listen=127.0.0.1:" + (firstPort + 2)));
+        try (GarblingProxy proxy = new GarblingProxy(firstPort, firstPort + 2);
+                LocalCluster _ = LocalCluster.up(folder.resolve("old"), List.of(node))) {
+            proxy.cutWhile(() -> Files.exists(backup));
+            run(new BackupCommand(), "--connect " + node.seat() + " --to " + backup);
+        }
+
+        run(new RestoreCommand(), "--from " + backup + " --data " + folder.resolve("new"));
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
@@ -30,6 +31,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.backup.RestorePlan;
 import io.twinlog.server.backup.RestorePoint;
+import io.twinlog.server.storage.BackupFile;
 import io.twinlog.server.storage.Folders;
 import io.twinlog.server.storage.RestoredTables;
 import java.io.IOException;
@@ -47,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -125,6 +128,31 @@ class ContinuousBackupTest {
 
     private String restore(Object until, String arguments) {
         return run(new RestoreCommand(), "--from " + backup() + " --until " + until + " " + arguments);
+    }
+
+    @Test
+    void anUpgradeBringsAFullBackupOfTheNewLevelAndNoGap() throws Exception {
+        NodeSpec node = NodeSpec.onLoopback(1).getFirst();
+        try (LocalCluster cluster = LocalCluster.up(
+                        folder.resolve("cluster"), List.of(node.withFlags(List.of("--max-feature-level", "7"))));
+                Twinlog db = Fixtures.connect(cluster)) {
+            createTables(db);
+            follow(cluster);
+            awaitFirstBackup(db);
+
+            cluster.define(node);
+            cluster.restart();
+            cluster.awaitReady();
+            await(() -> new Operator(db).status().join().features().level() == FeatureLevel.HIGHEST);
+            awaitBackup(putForAnHour(db, "after"));
+        }
+
+        assertThat(folder.resolve("follower.log")).content().doesNotContain("has a gap");
+        try (Stream<Path> files = Files.list(backup())) {
+            assertThat(files.filter(file -> file.toString().endsWith(RestorePlan.FULL_SUFFIX)))
+                    .extracting(BackupFile::levelOf)
+                    .containsExactlyInAnyOrder(FeatureLevel.RELEASE_0_8, FeatureLevel.HIGHEST);
+        }
     }
 
     private static Version putForAnHour(Twinlog db, String key) {

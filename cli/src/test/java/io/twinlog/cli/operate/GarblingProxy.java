@@ -7,11 +7,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 
 /** Stands before one node of a test, like a faulty network card that once flips a bit in a chosen text. */
 final class GarblingProxy implements AutoCloseable {
     private final ServerSocket listener;
     private final AtomicReference<String> target = new AtomicReference<>();
+    private volatile BooleanSupplier isCut = () -> false;
 
     GarblingProxy(int port, int nodePort) throws IOException {
         listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
@@ -20,6 +22,11 @@ final class GarblingProxy implements AutoCloseable {
                 accept(nodePort);
             }
         });
+    }
+
+    /** While that holds, no request gets through. */
+    void cutWhile(BooleanSupplier condition) {
+        isCut = condition;
     }
 
     void garbleNext(String text) {
@@ -49,7 +56,7 @@ final class GarblingProxy implements AutoCloseable {
         byte[] buffer = new byte[1 << 16];
         try (to) {
             to.setTcpNoDelay(true);
-            for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+            for (int length; (length = from.getInputStream().read(buffer)) > 0 && !isCut.getAsBoolean(); ) {
                 String text = target.get();
                 int at = garble && text != null ? new String(buffer, 0, length, ISO_8859_1).indexOf(text) : -1;
                 if (at >= 0 && target.compareAndSet(text, null)) {

@@ -295,6 +295,14 @@ public final class ClientCore {
         session.abandon(late, locator.trouble());
     }
 
+    /** A standby takes a token until the link brings its revocation, and waiting for the primary is of no use then. */
+    private Reply.Failed withPrimarysReason(Reply.Failed failed) {
+        Reply.Rejected reason = failed.code() == ErrorCode.UNAVAILABLE ? nodes.rejectionByPrimary() : null;
+        return reason == null
+                ? failed
+                : new Reply.Failed(failed.sequence(), failed.epoch(), reason.code(), reason.message());
+    }
+
     private void refuseIfRejected() {
         Reply.Rejected rejection = locator.manager() == null ? nodes.finalRejection() : null;
         if (rejection != null) {
@@ -383,7 +391,8 @@ public final class ClientCore {
                 if (!localCalls.onDone(done) && !watches.onDone(done) && connection == locator.manager()) {
                     session.onDone(done, connection);
                 }
-            } else if (reply instanceof Reply.Failed failed) {
+            } else if (reply instanceof Reply.Failed refusal) {
+                Reply.Failed failed = withPrimarysReason(refusal);
                 if (!failed.code().retryable()) {
                     nodes.bind();
                 } else if (failed.code() == ErrorCode.UNAVAILABLE) {

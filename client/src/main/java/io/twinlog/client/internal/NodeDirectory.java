@@ -454,7 +454,8 @@ final class NodeDirectory {
 
     private static Reply.Rejected refusalOf(KnownNode node) {
         Reply.Rejected rejection = Objects.requireNonNull(node.rejection);
-        return new Reply.Rejected(rejection.code(), node.address + ": " + rejection.message(), rejection.siteId());
+        return new Reply.Rejected(
+                rejection.code(), node.address + ": " + rejection.message(), rejection.siteId(), rejection.primaryOf());
     }
 
     /**
@@ -466,6 +467,15 @@ final class NodeDirectory {
     Reply.@Nullable Rejected finalRejection() {
         Reply.Rejected rejection = supplanted != null ? supplanted : rejectionBySeats();
         return rejection == null || (isOfAnotherCluster(rejection) && mayMoveToOtherSite()) ? null : rejection;
+    }
+
+    /** Set if this client is at a standby only because most of the primary's nodes have refused its token. */
+    Reply.@Nullable Rejected rejectionByPrimary() {
+        List<KnownNode> others = site.isStandby() ? possiblyElsewhere() : List.of();
+        List<KnownNode> refusing = others.stream()
+                .filter(node -> node.rejection != null && node.rejection.primaryOf() == clusterId)
+                .toList();
+        return 2 * refusing.size() > others.size() ? refusalOf(refusing.get(0)) : null;
     }
 
     /** A site that was rebuilt knows no token, which says nothing of a revocation. */

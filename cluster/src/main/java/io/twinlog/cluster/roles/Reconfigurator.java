@@ -84,7 +84,9 @@ final class Reconfigurator {
         }
         if (disk.tables.lowestEpoch() > config.epoch().number()) {
             drain = drain == null ? new Drain(disk, context.now()) : drain;
-            boolean drains = !Generations.isStandby(config.epoch().number()) && !drain.isOver(disk, context.now());
+            boolean drains = !Generations.isStandby(config.epoch().number())
+                    && !drain.isOver(disk, context.now())
+                    && evidence.find(own.up(), List.of()) == null;
             if (!drains && !isTooSoonToReset(disk, own)) {
                 reset(disk, Generations.max(disk.tables.lowestEpoch(), lowestEpochAfterLoss(disk, own)), NEW_ROLE);
             }

@@ -10,6 +10,7 @@ import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditTrail;
 import io.twinlog.transactions.state.CommitSummary;
+import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.TableRef;
 import java.time.Instant;
@@ -91,6 +92,13 @@ public record AuditEntry(
             }
         }
         return entries;
+    }
+
+    public boolean isAmong(LostCopies lost) {
+        return origin != null
+                && lost.include(
+                        Version.parse(origin),
+                        LostCopies.fingerprint(Instant.parse(time).toEpochMilli(), action, target));
     }
 
     /** For an entry whose commit the site has given up. It still says who acted, but names nothing that the tables lack. */

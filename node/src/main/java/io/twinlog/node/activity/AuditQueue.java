@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * The notes that a node has yet to get into the audit trail. Administrators' actions, the changes that it has made for others, what those
@@ -20,6 +22,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class AuditQueue {
     public static final int RATION_OF_REFUSALS = 30;
+
+    public static final CompletableFuture<?> NO_WAIT = CompletableFuture.completedFuture(true);
 
     private static final int MOST_WAITING = 1000;
     private static final int MOST_WAITING_CHARS = 2 << 20;
@@ -130,10 +134,11 @@ public final class AuditQueue {
         }
 
         void add(String credential, String address, AuditWords words, String refusal) {
-            add(note(credential, address, words, refusal, 1));
+            var _ = add(note(credential, address, words, refusal, 1));
         }
 
-        void add(AuditNote note) {
+        /** Returns false if it is only counted. */
+        boolean add(AuditNote note) {
             String credential = note.credential();
             long now = clock.nowNanos();
             boolean hasPlace = rations.size() < MOST_CREDENTIALS || rations.containsKey(credential);
@@ -142,10 +147,12 @@ public final class AuditQueue {
             if (spentNanos <= (size - 1) * periodNanos && hasRoomFor(credential)) {
                 ration.wholeAtNanos = now + spentNanos + periodNanos;
                 list(note);
+                return true;
             } else if (ration.unlisted++ == 0) {
                 ration.countAtNanos = now + COUNT_NANOS;
                 dueAtNanos = Math.min(dueAtNanos, ration.countAtNanos);
             }
+            return false;
         }
 
         /** Returns when it next has something. */
@@ -174,6 +181,7 @@ public final class AuditQueue {
     private final Line refusals = lineOfRefusals();
     private final Line failedChanges = lineOfRefusals();
     private final Line failedReads = lineOfRefusals();
+    private Function<AuditNote, CompletableFuture<?>> keeper = _ -> NO_WAIT;
     private volatile long dueAtNanos = Long.MAX_VALUE;
 
     AuditQueue(Clock clock) {
@@ -193,21 +201,32 @@ public final class AuditQueue {
 
     /** For an order that keeps the time at which it was given. */
     public synchronized void addAction(AuditNote note) {
-        orders.add(note);
+        var _ = orders.add(note);
     }
 
-    /** @param credential empty if the caller has shown none that is good */
-    public synchronized void addRefusal(String credential, String address, AuditWords words, String why) {
-        addRefusal(Refusal.DENIED, credential, address, words, why);
+    /** The keeper gets each refusal that is listed, and completes once that would outlast this process. It never fails. */
+    public synchronized void keepRefusalsWith(Function<AuditNote, CompletableFuture<?>> newKeeper) {
+        keeper = newKeeper;
     }
 
-    public synchronized void addRefusal(Refusal kind, String credential, String address, AuditWords words, String why) {
+    /**
+     * Tell the caller of its refusal only once this has completed. That happens on any thread.
+     *
+     * @param credential empty if the caller has shown none that is good
+     */
+    public CompletableFuture<?> addRefusal(String credential, String address, AuditWords words, String why) {
+        return addRefusal(Refusal.DENIED, credential, address, words, why);
+    }
+
+    public synchronized CompletableFuture<?> addRefusal(
+            Refusal kind, String credential, String address, AuditWords words, String why) {
         Line line = switch (kind) {
             case DENIED -> refusals;
             case FAILED_CHANGE -> failedChanges;
             case FAILED_READ -> failedReads;
         };
-        line.add(credential, address, words, why);
+        AuditNote note = note(credential, address, words, why, 1);
+        return line.add(note) ? keeper.apply(note) : NO_WAIT;
     }
 
     /** Whoever can refuse a change asks this first. */
@@ -228,12 +247,12 @@ public final class AuditQueue {
         }
     }
 
-    /** For what a caller says that it has done. That costs it nothing, and is kept for good. */
+    /** For what a caller says that it has done. That costs it nothing, and is kept until a trim. */
     public synchronized void addStated(Origin origin, boolean isAdmin, AuditWords words, String refusal) {
         if (isAdmin) {
             addAction(origin.credential(), origin.address(), words, refusal);
         } else if (!refusal.isEmpty()) {
-            addRefusal(origin.credential(), origin.address(), words, refusal);
+            var _ = addRefusal(origin.credential(), origin.address(), words, refusal);
         } else {
             AuditWords brief = new AuditWords(words.action(), AuditNote.cut(words.target()));
             statements.add(origin.credential(), origin.address(), brief, "");

@@ -90,13 +90,16 @@ public final class LeaseCalls {
         }
         AuditQueue audit = context.workers().getFirst().place().activity.audit;
         AuditWords words = new AuditWords("end lease", end.lease() + " of " + lease.principal());
-        return caller.andThen(reply -> {
+        return reply -> {
             if (reply instanceof Reply.Failed failed) {
-                audit.addRefusal(asker.principal(), asker.origin().address(), words, failed.message());
+                asker.holdRefusal(
+                        failed.sequence(),
+                        audit.addRefusal(asker.principal(), asker.origin().address(), words, failed.message()));
             } else {
                 audit.addAction(asker.principal(), asker.origin().address(), words, "");
             }
-        });
+            caller.accept(reply);
+        };
     }
 
     /** Every client renews all the time, so the usual renewal needs no safepoint. */

@@ -294,7 +294,8 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
         memory().setClusterId(logs.clusterId());
         memory().setFeatureLevel(logs.featureLevel());
         workerGroup.note(logs.following(), epoch(), disk.lastDiskIndex());
-        workerGroup.noteCluster(logs.clusterId());
+        workerGroup.noteCluster(
+                logs.clusterId(), disk.hasOtherSite(logs.clusterId()) ? disk.sharedId(logs.clusterId()) : 0);
         workerGroup.noteProbation(logs.isOnProbation());
         noteSite();
         if (!safepoint.isStopped()) {

@@ -96,8 +96,10 @@ final class Authors {
         }
         Origin origin = call.session.traffic.origin;
         AuditWords words = command == null ? AuditWords.TRANSACTION : AuditWords.of(command);
-        place.activity.audit.addRefusal(
-                origin.credential(), origin.address(), words, String.valueOf(failure.getMessage()));
+        call.session.holdRefusal(
+                call.encoded.sequence(),
+                place.activity.audit.addRefusal(
+                        origin.credential(), origin.address(), words, String.valueOf(failure.getMessage())));
     }
 
     /** That could change nothing. Programs do it at each start, and their clients take the refusal for success. */

@@ -579,6 +579,9 @@ final class Intake {
             accessOf(call).check(command);
             if (command instanceof Command.Site site) {
                 SiteRequest request = SiteRequest.decode(site.request());
+                if (request instanceof SiteRequest.TrimTrail && !accessOf(call).isRoot()) {
+                    throw ErrorCode.FORBIDDEN.failure("only the root token can trim the audit trail");
+                }
                 call.operation = new SiteOperations(
                         request,
                         !session.link().principal().isEmpty(),

@@ -10,6 +10,7 @@ import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.locks.Origin;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -172,6 +173,11 @@ final class LoopLink implements ClientConnection {
             session.answers.add(-bytes);
             session.deliver(reply, schema);
         });
+    }
+
+    @Override
+    public void holdRefusal(long sequence, CompletableFuture<?> noteKept) {
+        worker.execute(() -> session.holdRefusal(sequence, noteKept));
     }
 
     private static long weigh(Reply reply) {

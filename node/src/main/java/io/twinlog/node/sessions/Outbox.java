@@ -6,6 +6,9 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.transactions.admission.AdmissionQueue;
 import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.admission.MemoryPool;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A session's replies, from their encoding until they have left the process. */
@@ -21,6 +24,7 @@ final class Outbox {
     private final FrameQueue queue;
     private final MemoryPool.Account account;
     private final Runnable onBacklog;
+    private final Map<Long, Optional<Reply.Failed>> heldFailures = new HashMap<>(0);
     private SchemaEdition sentSchema = SchemaEdition.NONE;
     private boolean sendsCounterparts;
     private boolean sendsCursors;
@@ -53,11 +57,23 @@ final class Outbox {
     void send(Reply reply) {
         if (!closed) {
             if (reply instanceof Reply.Failed failed) {
+                if (!heldFailures.isEmpty() && heldFailures.replace(failed.sequence(), Optional.of(failed)) != null) {
+                    return;
+                }
                 place.counters.countFailure(failed.code());
             }
             writer.framesFor(this)
                     .add(!sendsCursors && reply instanceof Reply.Advance advance ? advance.withDiskIndex(0) : reply);
         }
+    }
+
+    /** The call's failure is not sent until it is released. */
+    void holdFailure(long sequence) {
+        heldFailures.putIfAbsent(sequence, Optional.empty());
+    }
+
+    void releaseFailure(long sequence) {
+        Optional.ofNullable(heldFailures.remove(sequence)).flatMap(held -> held).ifPresent(this::send);
     }
 
     void sendDone(long sequence, long epoch, long position, long counterpart, byte[] result, int offset, int length) {

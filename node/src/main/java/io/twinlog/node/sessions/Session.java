@@ -1,5 +1,6 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.ports.Access;
 import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.NodeLog;
@@ -23,6 +24,7 @@ import io.twinlog.transactions.state.AuditWords;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class Session {
     private static final int LEAST_READ_BYTES = 512;
     private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long LATER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LONGEST_FRAME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     // How long a caller may hold memory that others need, by not sending more of a frame or by not reading.
@@ -72,9 +75,11 @@ public final class Session {
     /** How far the client's clock is ahead. A transaction's first attempt shows all of that. */
     private long clockLeadMicros = Long.MIN_VALUE;
 
+    private long signOfLifeNanos = Long.MAX_VALUE;
     private int clientCountTold;
     private boolean probationTold;
     private boolean reading = true;
+    private boolean isRejected;
     private boolean hungUp;
     private boolean closed;
 
@@ -157,14 +162,27 @@ public final class Session {
             if (!closed) {
                 inbox.stash(in, !bytes.hasRemaining());
                 setReading();
+                showLife(now);
             }
         } catch (MalformedException e) {
             closeAsMalformed(e);
         }
     }
 
+    /** On a narrow line the caller's pings are behind its long frame, and it would give this node up. Any reply will do. */
+    private void showLife(long nowNanos) {
+        if (version == 0 || !inbox.isArriving() || outbox.hasBacklog()) {
+            signOfLifeNanos = Long.MAX_VALUE;
+        } else if (signOfLifeNanos == Long.MAX_VALUE) {
+            signOfLifeNanos = nowNanos + SIGN_OF_LIFE_NANOS;
+        } else if (nowNanos >= signOfLifeNanos) {
+            signOfLifeNanos = nowNanos + SIGN_OF_LIFE_NANOS;
+            outbox.send(new Reply.ClientCount(clientCountTold));
+        }
+    }
+
     private boolean takesFrames() {
-        return !closed && (link == null || (version != 0 && (hungUp || !outbox.isCongested())));
+        return !closed && !isRejected && (link == null || (version != 0 && (hungUp || !outbox.isCongested())));
     }
 
     private void setReading() {
@@ -240,15 +258,42 @@ public final class Session {
             }
             link.hand(hello);
         } catch (Failure failure) {
-            if (failure.code() == ErrorCode.UNAUTHENTICATED && !hello.token().isEmpty()) {
-                place.activity.audit.addRefusal(
-                        "", outlet.address(), new AuditWords("connect", ""), String.valueOf(failure.getMessage()));
-            }
-            boolean namesSite = failure.code() == ErrorCode.UNAUTHENTICATED
-                    && !hello.token().isEmpty()
-                    && hello.highestVersion() >= Wire.RELEASE_0_9_VERSION;
-            outbox.send(new Reply.Rejected(failure.code(), failure.getMessage(), namesSite ? place.clusterId() : 0));
-            close(true);
+            reject(hello, failure);
+        }
+    }
+
+    private void reject(Request.Hello hello, Failure failure) {
+        boolean isWrongToken =
+                failure.code() == ErrorCode.UNAUTHENTICATED && !hello.token().isEmpty();
+        isRejected = true;
+        onceKept(
+                isWrongToken
+                        ? place.activity.audit.addRefusal(
+                                "",
+                                outlet.address(),
+                                new AuditWords("connect", ""),
+                                String.valueOf(failure.getMessage()))
+                        : AuditQueue.NO_WAIT,
+                () -> {
+                    outbox.send(
+                            isWrongToken && hello.highestVersion() >= Wire.RELEASE_0_9_VERSION
+                                    ? place.rejectionBySite(failure)
+                                    : new Reply.Rejected(failure.code(), failure.getMessage()));
+                    close(true);
+                });
+    }
+
+    /** No caller learns of a refusal whose note could still end with this process. */
+    void holdRefusal(long sequence, CompletableFuture<?> noteKept) {
+        outbox.holdFailure(sequence);
+        onceKept(noteKept, () -> outbox.releaseFailure(sequence));
+    }
+
+    private void onceKept(CompletableFuture<?> noteKept, Runnable answer) {
+        if (noteKept.isDone()) {
+            answer.run();
+        } else {
+            var _ = noteKept.thenRun(() -> worker.execute(answer));
         }
     }
 

@@ -4,6 +4,8 @@ import io.twinlog.node.activity.Activity;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
 import io.twinlog.ports.Threads;
+import io.twinlog.protocol.Failure;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Schema;
@@ -48,6 +50,7 @@ public final class WorkerGroup {
     private volatile boolean following;
     private volatile boolean onProbation;
     private volatile long clusterId;
+    private volatile long sharedId;
     private volatile Reply.Pong pong = new Reply.Pong(0, 0);
     private volatile Schema schema = Schema.EMPTY;
     private volatile long suspectBefore;
@@ -133,14 +136,17 @@ public final class WorkerGroup {
         }
     }
 
-    public void noteCluster(long id) {
-        if (clusterId != id) {
+    public void noteCluster(long id, long shared) {
+        if (clusterId != id || sharedId != shared) {
             clusterId = id;
+            sharedId = shared;
         }
     }
 
-    long clusterId() {
-        return clusterId;
+    /** It lets a client tell this site from the other, and from one that was rebuilt. */
+    Reply.Rejected rejectionBySite(Failure failure) {
+        long primaryOf = Generations.isStandby(pong.epoch()) ? 0 : sharedId;
+        return new Reply.Rejected(failure.code(), failure.getMessage(), clusterId, primaryOf);
     }
 
     public void noteProbation(boolean isOnProbation) {

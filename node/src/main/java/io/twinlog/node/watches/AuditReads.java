@@ -3,6 +3,7 @@ package io.twinlog.node.watches;
 import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.ports.Store;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
@@ -12,6 +13,7 @@ import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.DiskState;
 import io.twinlog.transactions.state.LoggedCommit;
 import io.twinlog.transactions.state.RedoRecord;
+import io.twinlog.transactions.state.SiteRecord;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -58,11 +60,13 @@ public final class AuditReads {
     private final Store store;
     private final DiskState disk;
     private final ChangeLog log;
+    private final SiteRecord site;
     private final Query query;
     private final Version logStart;
     private final List<AuditEntry> entries = new ArrayList<>();
 
-    public AuditReads(Store store, DiskState disk, Query query) {
+    public AuditReads(Store store, DiskState disk, long clusterId, Query query) {
+        this.site = disk.site(clusterId);
         this.store = store;
         this.disk = disk;
         this.log = disk.changeLog();
@@ -75,12 +79,26 @@ public final class AuditReads {
     public CompletableFuture<Page> read(Version head) {
         if (!disk.isLoaded()) {
             throw ErrorCode.UNAVAILABLE.failure(NOT_LOADED);
+        } else if (isBehindTheReader()) {
+            return CompletableFuture.completedFuture(pageTo(query.after, false));
         } else if (query.actionsOnly || !log.hasBegun()) {
             return readNotes(LAST);
         }
         Version from = Collections.max(List.of(logStart, query.after));
         return (query.sinceMillis == 0 ? CompletableFuture.completedFuture(from) : findTime(from, head))
                 .thenCompose(start -> query.after.compareTo(start) < 0 ? readNotes(start) : readCommits(head));
+    }
+
+    /** The reader keeps the primary's version until then, since one of this site's would not say what it has had. */
+    private boolean isBehindTheReader() {
+        return !site.phase().hasOwnTables()
+                && !Generations.isStandby(query.after.epoch())
+                && site.progress().position().version().compareTo(query.after) < 0;
+    }
+
+    /** Before it first became a standby, a site had the same versions as its primary. So no page ends at one of those. */
+    private boolean passesForThePrimarys(Version own) {
+        return site.sharedId() != site.siteId() && Generations.of(own.epoch()) == 0;
     }
 
     private CompletableFuture<Page> readNotes(Version until) {
@@ -94,11 +112,14 @@ public final class AuditReads {
         return found.thenApply(page -> {
             Version reached = query.after;
             for (StoredRow row : page.rows()) {
-                if (entries.size() >= query.limit) {
+                if (entries.size() >= query.limit && !passesForThePrimarys(reached)) {
                     return pageTo(reached, true);
                 }
                 reached = Version.fromBytes(DiskKeys.keyOf(row.key()));
                 add(AuditEntry.ofNotes(reached, row.value()));
+            }
+            if (!page.more() && passesForThePrimarys(reached) && Generations.of(disk.epoch()) > 0) {
+                reached = new Version(Generations.start(1), 0);
             }
             return page.more() || until.equals(LAST) ? pageTo(reached, page.more()) : pageTo(until, true);
         });
@@ -124,9 +145,14 @@ public final class AuditReads {
 
     private void add(List<AuditEntry> found) {
         found.stream()
-                .map(entry -> disk.hasDiscarded(Version.parse(entry.version())) ? entry.discarded() : entry)
+                .map(entry -> isGivenUp(entry) ? entry.discarded() : entry)
                 .filter(query::wants)
                 .forEach(entries::add);
+    }
+
+    private boolean isGivenUp(AuditEntry entry) {
+        return disk.siteMarks().isDiscarded(Version.parse(entry.version()))
+                || disk.siteMarks().lost().stream().anyMatch(entry::isAmong);
     }
 
     private Page pageTo(Version next, boolean more) {

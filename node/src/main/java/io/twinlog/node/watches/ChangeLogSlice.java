@@ -12,6 +12,8 @@ import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
+import io.twinlog.transactions.admission.ClientConnection;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.ChangeLog;
 import io.twinlog.transactions.state.ChangeLog.Segment;
@@ -143,9 +145,13 @@ final class ChangeLogSlice {
     }
 
     /** For a slice of all tables. */
-    RedoPage forBackup(ChangeLog log, Schema schema, long expiryMillis, String credential) {
-        if (rows.contains(Optional.<byte[]>empty())
-                || hasUnawaitedDroppedValues(log, schema, log.backups().of(credential))) {
+    RedoPage forBackup(ChangeLog log, Schema schema, long expiryMillis, ClientConnection reader) {
+        // Release 0.8 counts on a gap at an era. Its links would not note that commits may have been undone.
+        boolean endsAtEra = reader.protocolVersion() < Wire.RELEASE_0_9_VERSION
+                && commits.stream().anyMatch(LoggedCommit::beginsEra);
+        if (endsAtEra
+                || rows.contains(Optional.<byte[]>empty())
+                || hasUnawaitedDroppedValues(log, schema, log.backups().of(reader.principal()))) {
             return new RedoPage(true, through, log.head(), 0, List.of());
         }
         return new RedoPage(false, through, log.head(), expiryMillis, records());

@@ -309,7 +309,7 @@ public final class ChangeReads {
             long expiryMillis = memory.get().expiryClock().notedMillis();
             succeed(
                     call,
-                    slice.forBackup(disk.changeLog(), schema(), expiryMillis, call.connection.principal())
+                    slice.forBackup(disk.changeLog(), schema(), expiryMillis, call.connection)
                             .encode());
             return;
         }

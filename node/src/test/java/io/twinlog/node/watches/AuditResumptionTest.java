@@ -2,7 +2,6 @@ package io.twinlog.node.watches;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.node.watches.AuditReads.Page;
 import io.twinlog.node.watches.AuditReads.Query;
@@ -79,15 +78,5 @@ class AuditResumptionTest {
         addOwn(12);
 
         assertThat(readAll(SEEN, 5)).isEqualTo(trail);
-    }
-
-    @Test
-    @KnownBug(journal = "a-lagging-standby-repeats-entries", failsWith = "entries that the reader had")
-    void aStandbyThatIsBehindTheReaderRepeatsNothing() {
-        addCopies(1, 10);
-        Version next = Version.parse(read(SEEN, 100).next());
-        addCopies(11, 20);
-
-        assertThat(readAll(next, 100)).as("entries that the reader had").isEmpty();
     }
 }

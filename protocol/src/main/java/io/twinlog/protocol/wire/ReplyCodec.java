@@ -107,7 +107,7 @@ public final class ReplyCodec {
             out.writeByte(rejected.siteId() == 0 ? REJECTED : REJECTED_BY_SITE);
             out.writeByte(rejected.code().ordinal()).writeString(rejected.message());
             if (rejected.siteId() != 0) {
-                out.writeLong(rejected.siteId());
+                out.writeLong(rejected.siteId()).writeLong(rejected.primaryOf());
             }
         } else if (reply instanceof Reply.Attached attached) {
             out.writeByte(attached.forcedEpoch() == 0 ? ATTACHED : ATTACHED_AFTER_FORCE);
@@ -187,7 +187,8 @@ public final class ReplyCodec {
                                 ? new Reply.Welcome.Site(in.readLong(), in.readVarLong(), in.readBoolean())
                                 : null);
             case REJECTED -> new Reply.Rejected(in.readEnum(CODES), in.readString());
-            case REJECTED_BY_SITE -> new Reply.Rejected(in.readEnum(CODES), in.readString(), in.readLong());
+            case REJECTED_BY_SITE ->
+                new Reply.Rejected(in.readEnum(CODES), in.readString(), in.readLong(), in.readLong());
             case ATTACHED, ATTACHED_AFTER_FORCE ->
                 new Reply.Attached(
                         in.readVarLong(),

@@ -103,7 +103,10 @@ final class RandomMessages {
     Reply reply() {
         return switch (random.nextInt(10)) {
             case 0 -> new Reply.Welcome(count(), random.nextLong(), text(), some(this::text), text());
-            case 1 -> new Reply.Rejected(one(ErrorCode.values()), text(), number());
+            case 1 ->
+                random.nextBoolean()
+                        ? new Reply.Rejected(one(ErrorCode.values()), text())
+                        : new Reply.Rejected(one(ErrorCode.values()), text(), number() | 1, number());
             case 2 -> new Reply.Attached(number(), number(), version(), number(), number());
             case 3 -> new Reply.Detached(number(), text(), text());
             case 4 ->

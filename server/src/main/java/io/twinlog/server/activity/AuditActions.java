@@ -70,6 +70,11 @@ public final class AuditActions implements AdminHandler {
             node.activity().audit.addAction(order);
             forgetOnceDelivered(order);
         });
+        node.activity().audit.keepRefusalsWith(refusal -> {
+            CompletableFuture<?> stored = kept.keep(refusal);
+            loop.execute(() -> forgetOnceDelivered(refusal));
+            return stored;
+        });
     }
 
     @Override

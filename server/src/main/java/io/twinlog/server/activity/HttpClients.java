@@ -8,6 +8,7 @@ import io.twinlog.transactions.locks.Origin;
 import io.twinlog.transactions.state.AuditWords;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's HTTP connections. Their requests reach the workers through shared sessions, so those do not know them. */
@@ -37,8 +38,9 @@ public final class HttpClients {
             }
         }
 
-        public void onBadToken() {
-            activity.audit.addRefusal(
+        /** Completes when the caller may be told. */
+        public CompletableFuture<?> onBadToken() {
+            return activity.audit.addRefusal(
                     "", address, new AuditWords("HTTP request", ""), "the token is unknown, or has been revoked");
         }
 

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node's orders in its data folder until the audit trail has them, since the gravest are given while nothing can commit. Safe
- * on any thread.
+ * Keeps a node's orders and refusals in its data folder until the audit trail has them, since the gravest come while nothing can commit.
+ * Safe on any thread.
  */
 public final class OrderFile implements AutoCloseable {
     /** A hidden file does not keep a folder from being empty. */
@@ -27,7 +27,10 @@ public final class OrderFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OrderFile.class);
     private static final int MOST_ORDERS = 100;
 
-    /** No order's answer waits longer for a disk that hangs. */
+    /** They have room of their own, so that a flood keeps no order out. */
+    private static final int MOST_REFUSALS = 900;
+
+    /** No answer waits longer for a disk that hangs. */
     private static final long PATIENCE_MILLIS = 1000;
 
     private final @Nullable Path file;
@@ -54,7 +57,11 @@ public final class OrderFile implements AutoCloseable {
 
     /** Completes once it is on disk, or that has failed or taken too long. */
     synchronized CompletableFuture<?> keep(AuditNote order) {
-        if (orders.size() < MOST_ORDERS) {
+        boolean isRefusal = !order.refusal().isEmpty();
+        long alike = orders.stream()
+                .filter(kept -> kept.refusal().isEmpty() != isRefusal)
+                .count();
+        if (alike < (isRefusal ? MOST_REFUSALS : MOST_ORDERS)) {
             orders.add(order);
         }
         return store();

@@ -3,6 +3,7 @@ package io.twinlog.server.backup;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.twinlog.protocol.ByteSink;
+import io.twinlog.server.storage.BackupFile;
 import io.twinlog.server.storage.Folders;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.RedoPage;
@@ -210,6 +211,21 @@ public final class ChangeWriter implements AutoCloseable {
             };
         } catch (IOException _) {
             return () -> {};
+        }
+    }
+
+    /** False if the folder has none, or one that cannot be read, which the audit mends. */
+    public boolean hasOnlyFullBackupsBelow(int level) {
+        try {
+            List<RestorePlan.Full> fulls = RestorePlan.Full.allIn(folder);
+            for (RestorePlan.Full full : fulls) {
+                if (BackupFile.levelOf(full.path()) >= level) {
+                    return false;
+                }
+            }
+            return !fulls.isEmpty();
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -23,6 +23,9 @@ final class Gateways {
     /** Long enough for a failover. */
     static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** For an operator's reports and a site's orders, which are wanted most when the node is busiest. */
+    static final Duration OPERATORS_TIMEOUT = Duration.ofSeconds(10);
+
     /** A client that nobody has used for this many calls of {@link #closeIdle} is closed. */
     private static final int IDLE_LOOKS = 60;
 

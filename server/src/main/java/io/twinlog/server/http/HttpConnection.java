@@ -6,6 +6,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.server.activity.HttpClients;
 import io.twinlog.server.http.RequestCollector.Arrival;
@@ -143,14 +144,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
             switch (answer) {
                 case HttpAnswer.Whole whole -> {
                     stage = Stage.ANSWERING;
-                    if (whole.status() == ErrorCode.UNAUTHENTICATED.httpStatus()
-                            && !Caller.token(head).isEmpty()) {
-                        parts.listed.onBadToken();
-                    }
+                    boolean isBadToken = whole.status() == ErrorCode.UNAUTHENTICATED.httpStatus()
+                            && !Caller.token(head).isEmpty();
+                    CompletableFuture<?> noted = isBadToken ? parts.listed.onBadToken() : AuditQueue.NO_WAIT;
                     onEnded.run();
                     boolean keepAlive =
                             reusable && HttpUtil.isKeepAlive(head) && !dispatcher.drain.closesAfter(head.uri());
-                    parts.writer.send(head, whole, tookRoom, keepAlive, this::readNext);
+                    if (noted.isDone()) {
+                        parts.writer.send(head, whole, tookRoom, keepAlive, this::readNext);
+                    } else {
+                        var _ = noted.thenRunAsync(
+                                () -> parts.writer.send(head, whole, tookRoom, keepAlive, this::readNext),
+                                channel.eventLoop());
+                    }
                 }
                 case HttpAnswer.Lines lines -> {
                     stage = Stage.WATCHING;

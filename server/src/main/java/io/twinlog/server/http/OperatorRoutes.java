@@ -47,7 +47,8 @@ final class OperatorRoutes {
         this.node = node;
         this.drain = drain;
         this.httpMetrics = httpMetrics;
-        status = new SharedReport<>(() -> node.status().orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        status = new SharedReport<>(
+                () -> node.status().orTimeout(Gateways.OPERATORS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
         statusAnswer = written(HttpAnswer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
         allMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, _ -> true, out));
         publicMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, PUBLIC_METRICS::contains, out));
@@ -55,7 +56,12 @@ final class OperatorRoutes {
 
     void addTo(Router router) {
         router.add("GET", "/v1/live", _ -> live());
-        router.add("GET", "/v1/ready", _ -> status.get().thenApplyAsync(this::ready));
+        router.add(
+                "GET",
+                "/v1/ready",
+                _ -> status.get()
+                        .orTimeout(Gateways.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .thenApplyAsync(this::ready));
         router.add("GET", "/v1/status", call -> authenticated(call, statusAnswer));
         router.add("GET", "/metrics", this::metrics);
         router.add(

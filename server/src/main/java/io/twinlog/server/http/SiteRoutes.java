@@ -25,6 +25,6 @@ final class SiteRoutes {
     }
 
     private static Site site(HttpCall call) {
-        return new Site(call.caller().client());
+        return new Site(call.caller().untimedClient().withTimeout(Gateways.OPERATORS_TIMEOUT));
     }
 }

@@ -28,6 +28,7 @@ import io.twinlog.server.security.Credentials;
 import io.twinlog.server.services.MandateActions;
 import io.twinlog.server.services.Services;
 import io.twinlog.server.storage.DataFolder;
+import io.twinlog.server.storage.PairedClusters;
 import io.twinlog.server.storage.RocksStore;
 import io.twinlog.server.storage.StoreKind;
 import io.twinlog.server.transport.BackgroundShare;
@@ -83,6 +84,7 @@ public final class Server implements NodeHandle, AutoCloseable {
     private volatile long leadership;
 
     private volatile boolean heir;
+    private long notedPairId;
 
     /**
      * Returns once the node listens, which is before it is ready.
@@ -169,7 +171,17 @@ public final class Server implements NodeHandle, AutoCloseable {
         long wait = node.poll();
         leadership = node.cluster().leadership();
         heir = node.isHeir();
+        notePairing();
         return wait;
+    }
+
+    private void notePairing() {
+        long clusterId = node.cluster().clusterId();
+        if (node.disk().hasOtherSite(clusterId) && node.disk().sharedId(clusterId) != notedPairId) {
+            long sharedId = node.disk().sharedId(clusterId);
+            notedPairId = sharedId;
+            Thread.startVirtualThread(() -> PairedClusters.add(sharedId));
+        }
     }
 
     /** The CPU that this node can spare. */

@@ -64,6 +64,11 @@ final class GrantedAccess implements Access {
     }
 
     @Override
+    public boolean isRoot() {
+        return principal().equals(Credential.ROOT);
+    }
+
+    @Override
     public boolean mayRead(String table) {
         return rights.allows(Level.READ, table);
     }

@@ -47,7 +47,7 @@ public record Operation<T>(
         /** @param doubt empty if it is known to have been made */
         void noteChange(AuditWords words, String doubt);
 
-        /** For what cost no commit, and so must be rationed. */
+        /** For what cost no commit, and so must be rationed. It waits until the entry would outlast the process. */
         void noteRefusal(Refusal kind, AuditWords words, String why);
     }
 

@@ -78,11 +78,13 @@ public final class Services implements AutoCloseable {
         try {
             Failure.checkLimit(arguments.length(), ARGUMENT_CHARS, "characters in a request under a mandate");
         } catch (Failure tooLarge) {
-            trail.noteRefusal(
-                    operation.kindOfFailure(),
-                    new AuditWords(operation.name(), ""),
-                    String.valueOf(tooLarge.getMessage()));
-            throw tooLarge;
+            return audit.addRefusal(
+                            operation.kindOfFailure(),
+                            origin.credential(),
+                            origin.address(),
+                            new AuditWords(operation.name(), ""),
+                            String.valueOf(tooLarge.getMessage()))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(tooLarge));
         }
         return turns.run(caller.principal(), () -> {
             if (operation.effect() != Operation.Effect.READS && !audit.hasRoomForChangeBy(caller.principal())) {
@@ -109,7 +111,8 @@ public final class Services implements AutoCloseable {
 
             @Override
             public void noteRefusal(Refusal kind, AuditWords words, String why) {
-                audit.addRefusal(kind, caller.credential(), caller.address(), words, why);
+                audit.addRefusal(kind, caller.credential(), caller.address(), words, why)
+                        .join();
             }
         };
     }

@@ -35,6 +35,9 @@ public final class BackupFile {
     /** Gives the parts by number, and then an empty one. */
     public interface Source {
         byte[] part(int number) throws IOException;
+
+        /** Runs when the draft is whole and durable. If it throws, no file appears. */
+        default void onWhole(Path draft) throws IOException {}
     }
 
     private record FirstLine(int level, String text) {}
@@ -64,7 +67,7 @@ public final class BackupFile {
 
     /** The file appears only once it is whole and durable, replaces none, and only its owner may read it. */
     public static void write(Path file, int level, Source source) throws IOException {
-        publish(file, draft -> {
+        publish(file, source, draft -> {
             if (writeParts(draft, level, source)) {
                 redact(draft, level, folder -> unpack(draft, folder));
             }
@@ -73,7 +76,7 @@ public final class BackupFile {
 
     /** The same, from the parts of a {@link RowStream}. */
     public static void writeFromRows(Path file, int level, Source rows) throws IOException {
-        publish(file, draft -> redact(draft, level, folder -> RowStream.toCheckpoint(rows, folder)));
+        publish(file, rows, draft -> redact(draft, level, folder -> RowStream.toCheckpoint(rows, folder)));
     }
 
     private interface DraftWriter {
@@ -84,11 +87,12 @@ public final class BackupFile {
         Path makeIn(StoreFolder folder) throws IOException;
     }
 
-    private static void publish(Path file, DraftWriter writer) throws IOException {
+    private static void publish(Path file, Source source, DraftWriter writer) throws IOException {
         try (DraftFolder work = new DraftFolder(file)) {
             Path draft = work.draft();
             writer.fill(draft);
             Folders.sync(draft);
+            source.onWhole(draft);
             if (Folders.exists(file)) {
                 throw new IOException(file + " exists already");
             }
@@ -156,6 +160,11 @@ public final class BackupFile {
         // This finds a damaged first line.
         var _ = positionOf(file);
         return level;
+    }
+
+    /** By its first line. */
+    public static int levelOf(Path file) throws IOException {
+        return readWhile(file, _ -> {}, _ -> false).level;
     }
 
     /** By its first bytes alone. */

@@ -52,7 +52,11 @@ public final class FlushCountFile implements FlushCountStore, AutoCloseable {
     }
 
     public static FlushCountFile open(Path data, String seat) {
-        return open(List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir"))), data, seat);
+        return open(places(), data, seat);
+    }
+
+    static List<Path> places() {
+        return List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     static FlushCountFile open(List<Path> places, Path data, String seat) {
@@ -131,7 +135,7 @@ public final class FlushCountFile implements FlushCountStore, AutoCloseable {
         }
     }
 
-    private static Path privateFolderIn(Path place) throws IOException {
+    static Path privateFolderIn(Path place) throws IOException {
         if (!Files.getFileStore(place).type().equals("tmpfs")) {
             throw new IOException("it is not a tmpfs");
         }

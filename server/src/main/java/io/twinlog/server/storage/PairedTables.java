@@ -58,6 +58,8 @@ final class PairedTables {
             throw new IOException("these tables are of a standby that had not finished its first copy");
         } else if (latest != null && latest.wasEverPaired() && epochAbove == 0) {
             throw refusal(Generations.of(latest.epoch()));
+        } else if (epochAbove == 0 && PairedClusters.include(clusterId)) {
+            throw refusal(0);
         }
     }
 

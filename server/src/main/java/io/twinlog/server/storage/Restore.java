@@ -79,6 +79,10 @@ public final class Restore {
             redone.forgetBackups();
             hasCredentials = redone.holdCredentials();
         }
+        if (lastEpoch != 0) {
+            // The repeated commits may be of any later level.
+            folder.markLevel(FeatureLevel.HIGHEST);
+        }
         // The node knows only the full backup's epoch, and the clock is normally far above any later one.
         boolean goesByClock = epochAbove == 0 && lastEpoch < System.currentTimeMillis();
         verifyAndMark(folder, level, goesByClock ? 0 : Math.max(epochAbove, lastEpoch));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.cluster.disklog.RestoreMark;
 import io.twinlog.cluster.messages.RaftCodec;
@@ -163,7 +162,6 @@ class BackupTablesTest {
     }
 
     @Test
-    @KnownBug(journal = "an-older-release-restores-later-commits", failsWith = "the mark that release 0.7 refuses")
     void aRestoreMarksItsFolderForTheCommitsThatItRepeats(@TempDir Path data) throws IOException {
         makeHistory("unsettled", DROP);
         Path backup = backUpEffects(Long.MAX_VALUE, FeatureLevel.RELEASE_0_7, data);

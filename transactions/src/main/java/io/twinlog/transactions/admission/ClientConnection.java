@@ -4,11 +4,15 @@ import io.twinlog.ports.Access;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.transactions.locks.Origin;
+import java.util.concurrent.CompletableFuture;
 
 /** A session as the loop sees it. Whatever is asked here is done by the session's worker, in order. */
 public interface ClientConnection {
     /** Does nothing once the session is closed. */
     void send(Reply reply);
+
+    /** The call's failure, which is sent next, does not leave until its note for the audit trail has been kept. */
+    default void holdRefusal(long sequence, CompletableFuture<?> noteKept) {}
 
     /** Answers an attach. From that answer on, the worker runs the client's calls under the binding. */
     void bind(SessionBinding binding, Reply.Attached answer);

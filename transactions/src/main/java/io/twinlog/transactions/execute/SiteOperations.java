@@ -81,6 +81,12 @@ public final class SiteOperations implements Operation {
     public void run(Workspace workspace, ByteSink result) {
         if (!workspace.state.hasReached(FeatureLevel.RELEASE_0_8)) {
             throw ErrorCode.BAD_REQUEST.failure("a standby needs feature level 7 at both sites");
+        } else if (request.needsLevel8() && !workspace.state.hasReached(FeatureLevel.RELEASE_0_9)) {
+            throw SiteRequest.levelTooLow();
+        } else if (request instanceof SiteRequest.ReadLost read) {
+            TrailRows.lostAmong(workspace, read.copiedThrough()).write(result);
+        } else if (request instanceof SiteRequest.TrimTrail trim) {
+            trim(workspace.withLocks(), trim).write(result);
         } else if (request instanceof SiteRequest.ReadSchema) {
             workspace.schema().write(result);
         } else if (request instanceof SiteRequest.ReadRows read) {
@@ -97,6 +103,17 @@ public final class SiteOperations implements Operation {
                     news.lagMillis(record),
                     result);
         }
+    }
+
+    /** The record's lock makes such commits take turns. Each notes how far it got, so its note outlasts all that it deletes. */
+    private Version trim(LockingWorkspace workspace, SiteRequest.TrimTrail trim) {
+        var _ = recordIn(workspace, true);
+        Version reached = TrailRows.trim(workspace, trim.through());
+        workspace.note(
+                reached.equals(Version.ZERO)
+                        ? List.of()
+                        : List.of(noter.apply(new SiteRequest.TrimTrail(reached).words())));
+        return reached;
     }
 
     private SiteRecord write(LockingWorkspace workspace) {
@@ -185,7 +202,7 @@ public final class SiteOperations implements Operation {
         long generation = Generations.of(Math.max(epoch, enlist.primaryEpoch())) | 1;
         return record.pairedWith(enlist.primaryId(), 0, enlist.sharedId())
                 .turning(Phase.EMPTY, Math.max(epoch + 1, start(generation)), SiteProgress.NONE)
-                .with(marks);
+                .with(marks.losing(enlist.proviso().lost()));
     }
 
     private static void checkProviso(LockingWorkspace workspace, SiteRecord record, SiteRequest.Proviso proviso) {
@@ -212,9 +229,7 @@ public final class SiteOperations implements Operation {
             SiteTables.endOwnHold(workspace);
         }
         SiteTables.repeat(workspace, follow.rows(), follow.change());
-        return next.with(
-                next.progress().following(record.progress()),
-                record.marks().forcedAt(next.marks().forcedEpoch()));
+        return next.with(record.marks().forcedAt(next.marks().forcedEpoch()));
     }
 
     private static SiteRecord goOn(SiteRecord primary, SiteRequest.Promote promote, long epoch) {

@@ -4,12 +4,14 @@ import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.ErrorCode;
+import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.MalformedException;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteRecord;
 import java.util.List;
@@ -31,6 +33,8 @@ public sealed interface SiteRequest {
     int ANSWER = 10;
     int READ_HOLDERS = 11;
     int FORGET_HOLDERS = 12;
+    int READ_LOST = 13;
+    int TRIM_TRAIL = 14;
 
     record Look() implements SiteRequest {}
 
@@ -53,14 +57,16 @@ public sealed interface SiteRequest {
      * @param mayBeWhole false for a link, which may begin a first copy again, but not after another has finished it
      * @param seats the addresses at which nodes may hold credentials, or none to leave that unchecked
      * @param lastShared its own commits after this version are lost with the tables. Null if that is not known
+     * @param lost what it has copied of commits that the primary no longer has
      */
     record Proviso(
             boolean mayHaveTables,
             boolean mayBeWhole,
             List<String> seats,
-            @Nullable Version lastShared) {
-        public static final Proviso NONE = new Proviso(true, true, List.of(), null);
-        public static final Proviso STILL_COPYING = new Proviso(true, false, List.of(), null);
+            @Nullable Version lastShared,
+            LostCopies lost) {
+        public static final Proviso NONE = new Proviso(true, true, List.of(), null, LostCopies.NONE);
+        public static final Proviso STILL_COPYING = new Proviso(true, false, List.of(), null, LostCopies.NONE);
 
         /** The store's own tables begin with an underscore. The record of holders goes with them, and no revocation would wait for those. */
         public void check(Schema schema, List<Holder> holders) {
@@ -87,6 +93,7 @@ public sealed interface SiteRequest {
             if (lastShared != null) {
                 lastShared.write(out);
             }
+            lost.write(out);
         }
 
         private static Proviso read(ByteSource in) {
@@ -95,7 +102,8 @@ public sealed interface SiteRequest {
                             in.readBoolean(),
                             in.readBoolean(),
                             in.readList(ByteSource::readString),
-                            in.readBoolean() ? Version.read(in) : null)
+                            in.readBoolean() ? Version.read(in) : null,
+                            LostCopies.read(in))
                     : NONE;
         }
     }
@@ -141,16 +149,35 @@ public sealed interface SiteRequest {
 
     record ForgetHolders(List<Holder> holders) implements SiteRequest {}
 
+    /** Asks a primary about a standby that has its commits through this version. The result is {@link LostCopies}. */
+    record ReadLost(Version copiedThrough) implements SiteRequest {}
+
+    /**
+     * Deletes the oldest notes of this site's own audit trail, whatever its role. The result is the version through which it got, or
+     * zero once none is left.
+     */
+    record TrimTrail(Version through) implements SiteRequest {}
+
+    default boolean needsLevel8() {
+        return this instanceof ReadLost || this instanceof TrimTrail;
+    }
+
+    static Failure levelTooLow() {
+        return ErrorCode.BAD_REQUEST.failure("this needs feature level 8. Finish the upgrade");
+    }
+
     default boolean writes() {
         return !(this instanceof Look
                 || this instanceof ReadSchema
                 || this instanceof ReadRows
-                || this instanceof ReadHolders);
+                || this instanceof ReadHolders
+                || this instanceof ReadLost);
     }
 
     default AuditWords words() {
         return switch (this) {
-            case Look _, ReadSchema _, ReadRows _, ReadHolders _ -> new AuditWords("read site", "");
+            case Look _, ReadSchema _, ReadRows _, ReadHolders _, ReadLost _ -> new AuditWords("read site", "");
+            case TrimTrail trim -> new AuditWords("trim audit trail", "through version " + trim.through);
             case Pair pair -> new AuditWords("add standby", "%016x".formatted(pair.standbyId));
             case Enlist enlist -> new AuditWords("start standby", "of %016x".formatted(enlist.primaryId));
             case Follow _ -> new AuditWords("follow primary", "");
@@ -193,6 +220,8 @@ public sealed interface SiteRequest {
                 out.writeByte(ANSWER).writeVarLong(answer.question).writeString(answer.silentNodes);
             case ReadHolders _ -> out.writeByte(READ_HOLDERS);
             case ForgetHolders forget -> out.writeByte(FORGET_HOLDERS).writeList(forget.holders, Holder::write);
+            case ReadLost read -> read.copiedThrough.write(out.writeByte(READ_LOST));
+            case TrimTrail trim -> trim.through.write(out.writeByte(TRIM_TRAIL));
         }
         return out.toByteArray();
     }
@@ -219,6 +248,8 @@ public sealed interface SiteRequest {
             case ANSWER -> new Answer(in.readVarLong(), in.readString());
             case READ_HOLDERS -> new ReadHolders();
             case FORGET_HOLDERS -> new ForgetHolders(in.readList(Holder::read));
+            case READ_LOST -> new ReadLost(Version.read(in));
+            case TRIM_TRAIL -> new TrimTrail(Version.read(in));
             default -> throw new MalformedException("no request to a site has the kind " + kind);
         };
     }

@@ -6,7 +6,6 @@ import io.twinlog.transactions.state.RedoRecord;
 import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -37,12 +36,13 @@ public record TableRows(int tableId, byte[] rows) {
         return new TableRows(in.readVarInt(), in.readBytes());
     }
 
-    /** For a table of which a commit writes one row at most. */
+    /** For a table in which a commit puts one row at most. */
     public static Optional<byte[]> rowOf(TableRef table, RedoRecord record) {
         List<byte[]> rows = new ArrayList<>();
         allOf(record).stream()
                 .filter(part -> part.tableId() == table.id())
-                .forEach(part -> part.forEach((_, row) -> rows.add(Objects.requireNonNull(row))));
+                .forEach(part ->
+                        part.forEach((_, row) -> Optional.ofNullable(row).ifPresent(rows::add)));
         return rows.stream().findFirst();
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * The notes of administrative commits, as rows of {@link TableRef#AUDIT_TRAIL} under the commits' versions. Like any rows they are
- * compared between nodes, and go into both kinds of backup. No transaction can name the table, and nothing deletes from it.
+ * compared between nodes, and go into both kinds of backup. No program can name the table, and only a trim deletes from it.
  */
 public final class AuditTrail {
     private static final String COPIED = "copy entries of version";

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Who made a disk commit, from feature level 7. The {@link ChangeLog} keeps the credential for as long as the commit, and the
- * {@link AuditTrail} keeps the notes for good. See journal/audit-trail.md.
+ * {@link AuditTrail} keeps the notes until it is trimmed. See journal/audit-trail.md.
  *
  * @param credential empty in a cluster that asks for none
  * @param notes empty unless the commit is administrative

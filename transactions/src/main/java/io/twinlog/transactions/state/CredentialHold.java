@@ -45,10 +45,11 @@ public final class CredentialHold {
         return writes.toByteArray();
     }
 
-    /** The same row as a link sends it. */
-    public static byte[] asRow(String occasion) {
-        return new ByteSink()
-                .writeBytes(key(occasion))
+    /** A standby's hold as a link sends it, with the deletes of those that it replaces. */
+    public static byte[] ofStandby(long epoch, List<byte[]> replacedKeys) {
+        ByteSink rows = new ByteSink();
+        replacedKeys.forEach(key -> rows.writeBytes(key).writeOptionalBytes(null));
+        return rows.writeBytes(key(OF_STANDBY + "-" + epoch))
                 .writeOptionalBytes(value())
                 .toByteArray();
     }

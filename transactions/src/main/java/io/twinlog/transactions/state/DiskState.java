@@ -192,9 +192,9 @@ public final class DiskState implements DiskMachine {
         return SiteRecord.inEffect(site, clusterId, epoch);
     }
 
-    /** Whether the site has given up this commit of its own, for a new copy of the other's tables. */
-    public boolean hasDiscarded(Version commit) {
-        return site != null && site.marks().isDiscarded(commit);
+    /** A restored cluster has those of the site whose tables it has. */
+    public SiteMarks siteMarks() {
+        return site == null ? SiteMarks.NONE : site.marks();
     }
 
     public boolean hasOtherSite(long clusterId) {
@@ -419,7 +419,7 @@ public final class DiskState implements DiskMachine {
         Schema before = schema.get();
         // The other site can tell by the chain of checksums whether anything was lost. Marks show feature level 8.
         boolean keepsLog = site != null && !site.marks().equals(SiteMarks.NONE) && changeLog.hasBegun();
-        // SiteProgress tells an era's commit by its revision.
+        // LoggedCommit tells an era's commit by its revision.
         long revision = Math.max(before.revision() + 1, keepsLog ? number + 1 : number);
         // An id is an int, so it jumps to the time in seconds, and counts those from a later year.
         int seconds = Math.clamp(Generations.countOf(number) / 1000 - START_OF_2025, 0, HIGHEST_JUMP);

@@ -38,16 +38,6 @@ public record LastWrites(Version others, Map<Integer, Version> recent) {
         return new LastWrites(unlisted, next);
     }
 
-    /** As if every table had changed at this version too. */
-    LastWrites withAllAt(Version version) {
-        if (version.compareTo(others) <= 0) {
-            return this;
-        }
-        Map<Integer, Version> later = new TreeMap<>(recent);
-        later.values().removeIf(changed -> changed.compareTo(version) <= 0);
-        return new LastWrites(version, later);
-    }
-
     ByteSink write(ByteSink out) {
         others.write(out);
         return out.writeList(recent.entrySet(), (table, to) -> table.getValue().write(to.writeVarLong(table.getKey())));

@@ -23,6 +23,13 @@ public record LoggedCommit(
         return position.version();
     }
 
+    /** Any other commit that begins an epoch, as after a fence, raises the schema's revision only to that epoch. */
+    public boolean beginsEra() {
+        return version().position() == 0
+                && schemaChange instanceof SchemaChange.Edit change
+                && change.edit().revision() > version().epoch();
+    }
+
     /** The same commit, with the chain that it has after this position. */
     LoggedCommit linkedTo(ChangePosition previous) {
         ByteSink content = withChain(previous.chain()).write(new ByteSink());

@@ -12,9 +12,10 @@ import java.util.stream.Stream;
  * @param forcedEpoch the pair's latest promotion that may have lost commits began the epochs above this. Zero if there was none
  * @param confirmedEpoch the last in which this primary knew that the other site had not taken over. Zero until it has served as one
  * @param discarded the commits of its own that it has given up for a new copy
+ * @param lost the same for what it had copied
  */
-public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> discarded) {
-    public static final SiteMarks NONE = new SiteMarks(0, 0, List.of());
+public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> discarded, List<LostCopies> lost) {
+    public static final SiteMarks NONE = new SiteMarks(0, 0, List.of(), List.of());
 
     /** Each discard takes a generation, and there are no more of those. */
     private static final int MOST_DISCARDED = 450;
@@ -22,19 +23,26 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
     public record Discarded(Version after, Version through) {}
 
     public SiteMarks forcedAt(long epoch) {
-        return new SiteMarks(Math.max(forcedEpoch, epoch), confirmedEpoch, discarded);
+        return new SiteMarks(Math.max(forcedEpoch, epoch), confirmedEpoch, discarded, lost);
     }
 
     public SiteMarks confirmedIn(long epoch) {
-        return new SiteMarks(forcedEpoch, epoch, discarded);
+        return new SiteMarks(forcedEpoch, epoch, discarded, lost);
     }
 
     public SiteMarks discarding(Version after, Version through) {
-        Stream<Discarded> kept = discarded.stream().skip(discarded.size() < MOST_DISCARDED ? 0 : 1);
-        return new SiteMarks(
-                forcedEpoch,
-                confirmedEpoch,
-                Stream.concat(kept, Stream.of(new Discarded(after, through))).toList());
+        return new SiteMarks(forcedEpoch, confirmedEpoch, latestWith(discarded, new Discarded(after, through)), lost);
+    }
+
+    public SiteMarks losing(LostCopies copies) {
+        return copies.equals(LostCopies.NONE)
+                ? this
+                : new SiteMarks(forcedEpoch, confirmedEpoch, discarded, latestWith(lost, copies));
+    }
+
+    private static <T> List<T> latestWith(List<T> earlier, T next) {
+        return Stream.concat(earlier.stream().skip(earlier.size() < MOST_DISCARDED ? 0 : 1), Stream.of(next))
+                .toList();
     }
 
     public boolean isDiscarded(Version commit) {
@@ -45,10 +53,13 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
     ByteSink write(ByteSink out) {
         return equals(NONE)
                 ? out
-                : out.writeVarLong(forcedEpoch).writeVarLong(confirmedEpoch).writeList(discarded, (range, to) -> {
-                    range.after.write(to);
-                    range.through.write(to);
-                });
+                : out.writeVarLong(forcedEpoch)
+                        .writeVarLong(confirmedEpoch)
+                        .writeList(discarded, (range, to) -> {
+                            range.after.write(to);
+                            range.through.write(to);
+                        })
+                        .writeList(lost, LostCopies::write);
     }
 
     static SiteMarks read(ByteSource in) {
@@ -56,7 +67,8 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
                 ? new SiteMarks(
                         in.readVarLong(),
                         in.readVarLong(),
-                        in.readList(from -> new Discarded(Version.read(from), Version.read(from))))
+                        in.readList(from -> new Discarded(Version.read(from), Version.read(from))),
+                        in.readList(LostCopies::read))
                 : NONE;
     }
 }

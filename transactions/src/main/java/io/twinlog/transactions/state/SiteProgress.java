@@ -48,23 +48,9 @@ public record SiteProgress(
                 ? Math.max(revision, change.edit().revision())
                 : revision;
         long expiry = latestExpiry(commit.position().expiryMillis());
-        return new SiteProgress(commit.position(), later, cursor, expiry, currentAtMillis, false, writes.with(commit))
-                .following(this);
-    }
-
-    /**
-     * An era may have undone changes of any table. A link of release 0.8 ends a step with the era's commit, but does not note
-     * that, so the standby does.
-     */
-    public SiteProgress following(SiteProgress before) {
-        LastWrites known = writes.withAllAt(endsWithEra() ? position.version() : before.writes.others());
-        return new SiteProgress(position, revision, cursor, expiryMillis, currentAtMillis, isDrained, known);
-    }
-
-    /** Any other commit that begins an epoch, as after a fence, raises the revision only to that epoch. */
-    private boolean endsWithEra() {
-        return position.version().position() == 0
-                && revision > position.version().epoch();
+        // An era may have undone changes of any table.
+        LastWrites known = commit.beginsEra() ? LastWrites.by(commit.version()) : writes.with(commit);
+        return new SiteProgress(commit.position(), later, cursor, expiry, currentAtMillis, false, known);
     }
 
     public SiteProgress copyingFrom(byte @Nullable [] next) {

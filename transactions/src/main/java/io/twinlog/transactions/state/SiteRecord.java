@@ -143,13 +143,19 @@ public record SiteRecord(
 
     /** It keeps its serial. */
     public SiteRecord with(SiteMarks next) {
-        return with(progress, next);
-    }
-
-    /** It keeps its serial. */
-    public SiteRecord with(SiteProgress kept, SiteMarks next) {
         return new SiteRecord(
-                siteId, serial, phase, epoch, sharedId, otherId, otherEpoch, kept, branch, revocations, problem, next);
+                siteId,
+                serial,
+                phase,
+                epoch,
+                sharedId,
+                otherId,
+                otherEpoch,
+                progress,
+                branch,
+                revocations,
+                problem,
+                next);
     }
 
     /** The next record of a primary which knows that the other site had not taken over when this epoch began. */

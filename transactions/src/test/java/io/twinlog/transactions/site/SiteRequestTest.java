@@ -11,6 +11,7 @@ import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.Branch;
 import io.twinlog.transactions.state.ChangePosition;
 import io.twinlog.transactions.state.LastWrites;
+import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.RevocationWait;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteMarks;
@@ -37,6 +38,10 @@ class SiteRequestTest {
         return bytes;
     }
 
+    private LostCopies lost() {
+        return new LostCopies(new Version(number(), 1), new Version(number(), 2), List.of(random.nextInt()));
+    }
+
     private SiteRecord record() {
         SiteProgress progress = new SiteProgress(
                 new ChangePosition(new Version(number(), number()), number(), number(), random.nextLong()),
@@ -61,7 +66,8 @@ class SiteRequestTest {
                 "why",
                 random.nextBoolean()
                         ? SiteMarks.NONE
-                        : new SiteMarks(number(), number(), List.of())
+                        : new SiteMarks(number(), number(), List.of(), List.of())
+                                .losing(lost())
                                 .discarding(new Version(number(), 1), new Version(number(), 2)));
     }
 
@@ -79,7 +85,9 @@ class SiteRequestTest {
                         random.nextLong(),
                         number(),
                         random.nextLong(),
-                        new SiteRequest.Proviso(false, true, List.of("db1:7400"), new Version(number(), 1))),
+                        new SiteRequest.Proviso(false, true, List.of("db1:7400"), new Version(number(), 1), lost())),
+                new SiteRequest.ReadLost(new Version(number(), number())),
+                new SiteRequest.TrimTrail(new Version(number(), 2)),
                 new SiteRequest.Follow(record()),
                 new SiteRequest.Follow(
                         record(),

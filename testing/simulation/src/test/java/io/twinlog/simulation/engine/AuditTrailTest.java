@@ -3,6 +3,7 @@ package io.twinlog.simulation.engine;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.node.activity.AuditEntry;
@@ -15,6 +16,7 @@ import io.twinlog.protocol.Drafts;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.standby.Site;
 import io.twinlog.transactions.locks.Origin;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
@@ -135,9 +137,9 @@ class AuditTrailTest extends EngineScenario {
     void aFloodOfRefusalsIsCountedAndHidesNothingElse() {
         AuditQueue queue = queueOf(follower());
         for (int i = 0; i < 100_000; i++) {
-            queue.addRefusal("", "10.0.0.9:" + i, new AuditWords("connect", ""), "unknown token");
+            var _ = queue.addRefusal("", "10.0.0.9:" + i, new AuditWords("connect", ""), "unknown token");
         }
-        queue.addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
+        var _ = queue.addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
         queue.addAction("ada", "10.0.0.7:1", ORDER, "");
         cluster.runFor(62 * SECOND);
 
@@ -252,20 +254,61 @@ class AuditTrailTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-note-ends-with-its-node", failsWith = "the refusal's entry")
-    void aRefusalOutlastsItsNode() {
+    @KnownBug(journal = "a-note-ends-with-its-node", failsWith = "the count of refusals")
+    void theCountOfAFloodOutlastsItsNode() {
         SimulatedNode witness = follower();
-        cluster.isolate(List.of(witness));
-        queueOf(witness).addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
+        for (int number = 0; number <= AuditQueue.RATION_OF_REFUSALS; number++) {
+            var _ = queueOf(witness).addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
+        }
         cluster.runFor(SECOND);
         witness.kill();
-        cluster.heal();
         witness.start();
         cluster.awaitReady(cluster.nodes());
+        cluster.runFor(61 * SECOND);
 
-        assertThat(trail())
-                .as("the refusal's entry")
-                .map(AuditEntry::credential)
-                .contains("eve");
+        assertThat(trail()).as("the count of refusals").map(AuditEntry::action).contains("more refusals");
+    }
+
+    @Test
+    void aCallerLearnsOfItsRefusalOnlyOnceTheNoteIsKept() {
+        CompletableFuture<Boolean> kept = new CompletableFuture<>();
+        queueOf(manager()).keepRefusalsWith(_ -> kept);
+
+        CompletableFuture<?> refused = db.tables().dropAsync("missing");
+        await(increment(db, "a", DISK));
+        cluster.runFor(SECOND);
+        assertThat(refused).isNotDone();
+
+        kept.complete(true);
+        cluster.await("it is answered", refused::isDone);
+        assertThat(refused).isCompletedExceptionally();
+    }
+
+    @Test
+    void aTrimDeletesTheOldestNotesInSeveralCommitsAndLeavesItsOwn() {
+        for (int number = 0; number < 200; number++) {
+            queueOf(manager()).addAction("ada", "", new AuditWords("change seats", "n".repeat(30_000)), "");
+            cluster.runFor(SECOND / 20);
+        }
+        Version through = Version.parse(read(manager(), 0, true, 1000).getLast().version());
+        queueOf(manager()).addAction("ada", "", ORDER, "");
+        cluster.runFor(SECOND);
+        assertThatThrownBy(() -> await(new Site(db).trimTrail(new Version(through.epoch() + 1, 1))))
+                .hasMessageContaining("has not reached");
+
+        assertThat(await(new Site(db).trimTrail(through))).isEqualTo(through);
+        cluster.runFor(SECOND);
+        assertThat(await(new Site(db).trimTrail(through))).isEqualTo(Version.ZERO);
+
+        for (SimulatedNode node : cluster.nodes()) {
+            List<AuditEntry> left = read(node, 0, true, 1000);
+            assertThat(describe(left.getFirst())).isEqualTo("change seats n4");
+            assertThat(left.get(1).refusal()).contains("has not reached");
+            assertThat(left.subList(2, left.size()))
+                    .hasSizeGreaterThan(1)
+                    .allMatch(entry -> entry.action().equals("trim audit trail"));
+            assertThat(left.getLast().target()).isEqualTo("through version " + through);
+            assertThat(read(node, 0, false, 1000)).containsAll(left);
+        }
     }
 }

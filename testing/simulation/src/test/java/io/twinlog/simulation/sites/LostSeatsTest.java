@@ -5,23 +5,23 @@ import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.client.Columns;
+import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.protocol.ColumnType;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.OldCopies;
 import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.engine.ChangeLogReaders;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.standby.ExtraCommits;
 import io.twinlog.standby.Sites;
-import io.twinlog.transactions.site.SiteRequest;
-import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.CredentialChanges;
-import io.twinlog.transactions.state.LastWrites;
-import io.twinlog.transactions.state.SiteProgress;
-import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,21 +177,47 @@ class LostSeatsTest {
     }
 
     @Test
-    void theStandbyNotesAnEraThatALinkOfRelease08PassesOver() {
+    void aLinkOfRelease08IsNotLedThroughAnEra() {
         pair.follow().task().kill();
-        Version era = new Version(1_000_000, 0);
-        LastWrites links = LastWrites.by(new Version(1, 1));
+        Version before = write(east, "a");
+        goOnWithoutASeat(east, 0);
+        pair.await(pair.site(east).promote(true, 0));
+        Version after = write(east, "b");
 
-        for (Version commit : List.of(era, new Version(era.epoch(), 5))) {
-            SiteRecord record = pair.await(pair.site(west).look()).record();
-            SiteProgress progress =
-                    new SiteProgress(SiteProgress.after(commit).position(), era.epoch() + 1, null, 0, 0, false, links);
-            SiteRequest step = new SiteRequest.Follow(record.turning(Phase.FOLLOWING, record.epoch(), progress));
-            pair.await(pair.at(west).askSiteAsync(step.encode(), true));
+        assertThat(ChangeLogReaders.meetsAGap(Wire.RELEASE_0_8_VERSION, east, before, after))
+                .isTrue();
+        assertThat(ChangeLogReaders.meetsAGap(Wire.RELEASE_0_9_VERSION, east, before, after))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldSiteWithCredentialsFollowsAfterAnEraWithNoNewCopy(boolean confirms) {
+        pair.await(pair.at(east)
+                .tables()
+                .createAsync(TableBuilder.diskTable(CredentialChanges.TABLE)
+                        .key("name", ColumnType.STRING)
+                        .column("hash", ColumnType.STRING)
+                        .column("rights", ColumnType.STRING)
+                        .build()));
+        pair.follow().task().kill();
+        pair.await(pair.site(west).promote(true, 0));
+        goOnWithoutASeat(east, 0);
+        if (confirms) {
+            long epoch = pair.await(pair.site(east).promote(true, 0)).epoch();
+            Steps confirmation = new Steps();
+            confirmation.delete(CredentialChanges.TABLE, Columns.with("name", "/era-" + epoch));
+            assertThat(pair.await(pair.at(east)
+                            .reads()
+                            .getAsync(CredentialChanges.TABLE, Columns.with("name", "/era-" + epoch))))
+                    .isPresent();
+            pair.await(pair.at(east).runAsync(confirmation));
         }
 
-        SiteView view = pair.await(pair.site(west).look());
-        assertThat(view.record().progress().writes()).isEqualTo(LastWrites.by(era));
+        pair.startLink();
+
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        pair.awaitSameTables();
     }
 
     @Test

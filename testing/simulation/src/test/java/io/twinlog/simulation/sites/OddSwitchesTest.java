@@ -2,8 +2,10 @@ package io.twinlog.simulation.sites;
 
 import static io.twinlog.simulation.sites.Pair.DISK;
 import static io.twinlog.simulation.sites.Pair.put;
+import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.simulation.OldCopies;
@@ -11,6 +13,7 @@ import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.standby.ExtraCommits;
+import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
 import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.SiteRecord.Phase;
@@ -196,6 +199,38 @@ class OddSwitchesTest extends SiteScenario {
                 .isTrue();
         pair.startLink();
         pair.awaitSameTables();
+    }
+
+    @Test
+    void aStartThatIsCutShortLeavesNoPairedStandbyBelowItsPrimary() {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).fence());
+        forceBackWithNoLink(east);
+        pair.await(pair.site(east).forgetOther());
+        east.await("that is settled", () -> pair.recordOf(east).otherId() == 0);
+        east.nodes().forEach(node -> node.logDisk().hang(3 * SECOND / 2, false));
+        SimulatedClient command = east.newProcess();
+        var _ = Sites.start(
+                new Site(Twinlog.options(west.firstAddresses()).connect(command)),
+                new Site(Twinlog.options(east.firstAddresses()).connect(command)),
+                true);
+        east.runFor(SECOND);
+        command.task().kill();
+        east.await("the primary is paired", () -> pair.recordOf(east).otherId() != 0);
+
+        Version last = write(east, "a");
+        east.nodes().forEach(SimulatedNode::kill);
+
+        assertThat(force(west).version()).isGreaterThan(last);
+    }
+
+    @Test
+    void aForcedPromotionWaitsOutASilenceThatIsLongerThanACall() {
+        pair.follow().task().kill();
+        east.nodes().forEach(SimulatedNode::kill);
+        Site hasty = new Site(pair.at(west).withTimeout(Duration.ofMillis(500)));
+
+        assertThat(pair.await(hasty.promote(true, 0)).is(Phase.PRIMARY)).isTrue();
     }
 
     @Test

@@ -5,11 +5,15 @@ import static io.twinlog.simulation.sites.Pair.MEMORY;
 import static io.twinlog.simulation.sites.Pair.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.Version;
+import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
+import io.twinlog.simulation.engine.ChangeLogReaders;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,20 @@ class SiteUpgradeTest {
             upgrade(pair.west);
             pair.west.await(
                     "it goes on", () -> pair.recordOf(pair.west).problem().isEmpty());
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "an-older-release-restores-later-commits", failsWith = "a gap for the old follower")
+    void aFollowerOfRelease08SavesNoCommitOfALaterLevel() {
+        try (Pair pair = Pair.atLevel7()) {
+            Version before = pair.await(put(pair.at(pair.east), DISK, "a", 1)).version();
+            upgrade(pair.east);
+            Version after = pair.await(put(pair.at(pair.east), DISK, "a", 2)).version();
+
+            assertThat(ChangeLogReaders.meetsAGap(Wire.RELEASE_0_8_VERSION, pair.east, before, after))
+                    .as("a gap for the old follower")
+                    .isTrue();
         }
     }
 }

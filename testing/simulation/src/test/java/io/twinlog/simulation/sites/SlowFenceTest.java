@@ -6,21 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.WatchEvent;
+import io.twinlog.standby.Sites;
+import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A planned switch away from a site whose flushes outlast the pause before its reset. */
+/** A planned switch away from a site whose flushes outlast the pause before its reset, or stall in it. */
 class SlowFenceTest {
     private static final int WRITES = 100;
     private static final long PERIOD_NANOS = Duration.ofMillis(50).toNanos();
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aWatchGetsEveryChangeAndNoGap(long seed) {
+    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0", "6, 0", "1, 8", "2, 8", "3, 8", "4, 30"})
+    void aWatchGetsEveryChangeAndNoGap(long seed, int stallSeconds) {
         try (Pair pair = new Pair(seed)) {
             pair.follow();
             List<WatchEvent> events = new ArrayList<>();
@@ -36,7 +38,13 @@ class SlowFenceTest {
                 pair.east.world().after(row * PERIOD_NANOS, () -> writes.add(put(writer, DISK, id, 1)));
             }
 
-            pair.switchTo(pair.west);
+            CompletableFuture<?> switching = Sites.switchTo(pair.site(pair.west), pair.site(pair.east));
+            pair.east.await(
+                    "the fence is stored", () -> pair.recordOf(pair.east).phase() == Phase.FENCED);
+            long stall = Duration.ofSeconds(stallSeconds).toNanos();
+            pair.east.nodes().forEach(node -> node.logDisk().hang(stall, false));
+            pair.east.runFor(stall);
+            pair.await(switching);
 
             pair.east.await(
                     "the writes have ended",
