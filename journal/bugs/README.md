@@ -414,6 +414,7 @@ A bug that touches several parts stands under one of them.
 | [Watchers of several memory tables filled the heap](watches-of-several-tables-fill-the-heap.md) | Fixed |
 | [Watches and planned stops failed behind a proxy](proxies-and-balancers.md) | Fixed |
 | [Watches that moved never caught up, and idle ones were costly](w2-watches-never-catch-up.md) | Fixed |
+| [One commit under nested watches froze every node](nested-watches-freeze-a-node.md) | Fixed |
 
 ## Backups and restores
 
@@ -474,6 +475,9 @@ A bug that touches several parts stands under one of them.
 | [The rows of a restored table lived too long](restored-rows-live-too-long.md) | Fixed |
 | [Two backups to one file shared a draft](o2-overlapping-backups-share-a-draft.md) | Fixed |
 | [Undoing a drop by the manual lost the last commit](a-watch-gave-a-drop-the-wrong-version.md) | Fixed |
+| [A restore to the other site's version lacked a commit that a reset had moved](a-restore-passes-a-moved-copy.md) | Fixed |
+| [A restore to a time lacked commits if the standby's clock was ahead](a-restore-mixes-two-clocks.md) | Fixed |
+| [A paired site's backup restored the points that an era had lost](a-paired-backup-hides-an-era.md) | Fixed |
 
 ## The standby
 

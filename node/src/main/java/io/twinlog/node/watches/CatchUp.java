@@ -32,6 +32,8 @@ final class CatchUp {
     private static final int BYTES_PER_PASS = 512 << 10;
     /** What finding a record costs, beside reading it. */
     private static final long RECORD_BYTES = 256;
+    /** What giving a change to one group of watches costs. */
+    private static final long SHARE_BYTES = 16;
     /** A pass also reads this many times what was applied since the last, so that each scan gains on the busiest log. */
     private static final int GAIN = 4;
 
@@ -176,7 +178,8 @@ final class CatchUp {
             }
             position = before;
             takeAlong(before, record.end().position());
-            cursor.read(ByteBuffer.wrap(record.entry()), () -> oldRows(number), record.end());
+            int shares = cursor.read(ByteBuffer.wrap(record.entry()), () -> oldRows(number), record.end());
+            bytesLeft -= SHARE_BYTES * shares;
             position = record.end().position();
         }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -33,6 +34,9 @@ final class WatchCursor {
 
         /** The watch has left its cursor, and may go on once the commit with this disk index is settled. */
         void holdUntilSettled(WatchStream watch, long diskIndex);
+
+        /** The watch has left its cursor, and must read the last entry again. */
+        void defer(WatchStream watch);
     }
 
     private static final class Batch {
@@ -79,23 +83,29 @@ final class WatchCursor {
         watch.cursor = null;
     }
 
-    void read(ByteBuffer entry, Supplier<OldRows> oldRows, Version end) {
+    /** Returns how often it gave a change to a group, which is a measure of its work. */
+    int read(ByteBuffer entry, Supplier<OldRows> oldRows, Version end) {
         WatchIndex.News news = audience.read(entry, oldRows);
-        if (!news.changes().isEmpty() && outcomes.get().hasUnsettledChain()) {
-            holdWatchesOfChains(new MemoryEntry(entry), news.changes());
+        if (!news.deferred.isEmpty()) {
+            long before = new MemoryEntry(entry).position();
+            news.deferred.forEach(group -> leave(group, before, end.position(), output::defer));
         }
-        news.invalidated().forEach(this::endInvalidated);
+        if (!news.changes.isEmpty() && outcomes.get().hasUnsettledChain()) {
+            holdWatchesOfChains(new MemoryEntry(entry), news.changes);
+        }
+        news.invalidated.forEach(this::endInvalidated);
         // A batch has one set of column names, so it does not span a change of the schema.
-        boolean alters = !news.alterations().isEmpty();
+        boolean alters = !news.alterations.isEmpty();
         if (alters) {
             flush();
-            news.alterations().forEach(this::endOnceDraft);
+            news.alterations.forEach(this::endOnceDraft);
         }
-        news.changes().forEach((group, changes) -> gather(group, changes, end));
+        news.changes.forEach((group, changes) -> gather(group, changes, end));
         if (alters || heldBytes > MOST_HELD_BYTES) {
             flush();
         }
-        news.alterations().forEach(this::endDropped);
+        news.alterations.forEach(this::endDropped);
+        return news.shares;
     }
 
     /** Takes out the watches that the entry has a change for which a reset could still move. They stay before the entry. */
@@ -112,11 +122,16 @@ final class WatchCursor {
                     .map(Reply.Change::position)
                     .filter(unsettled::containsKey)
                     .findFirst()
-                    .ifPresent(last -> hold(group, before, last, Objects.requireNonNull(unsettled.get(last)))));
+                    .ifPresent(last -> leave(
+                            group,
+                            before,
+                            last,
+                            watch -> output.holdUntilSettled(watch, Objects.requireNonNull(unsettled.get(last))))));
         }
     }
 
-    private void hold(WatchGroup group, long before, long position, long diskIndex) {
+    /** Takes out the watches that are before this position, and leaves them before the entry. */
+    private void leave(WatchGroup group, long before, long position, Consumer<WatchStream> then) {
         if (held.containsKey(group)) {
             send(group);
         }
@@ -124,7 +139,7 @@ final class WatchCursor {
             if (watch.position < position) {
                 remove(watch);
                 watch.position = Math.max(watch.position, before);
-                output.holdUntilSettled(watch, diskIndex);
+                then.accept(watch);
             }
         }
     }

@@ -17,10 +17,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,15 +32,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches by table and key prefix. A write costs about one look-up for each column of its key, however many they are. */
 final class WatchIndex {
-    /**
-     * What one entry holds for the watches.
-     *
-     * @param invalidated the position of the last {@link Invalidation} of each kind of table
-     */
-    record News(
-            Map<WatchGroup, List<Reply.Change>> changes, List<Alteration> alterations, Map<Storage, Long> invalidated) {
+    /** Once an entry has this many changes for its groups together, a row goes to only a few, and the others are deferred. */
+    private static final int MOST_SHARES = 16 << 10;
+
+    private static final int GROUPS_PER_LATER_ROW = 4;
+
+    /** What one entry holds for the watches. */
+    static final class News {
+        final Map<WatchGroup, List<Reply.Change>> changes = new LinkedHashMap<>();
+        final List<Alteration> alterations = new ArrayList<>();
+
+        /** The position of the last {@link Invalidation} of each kind of table. */
+        final Map<Storage, Long> invalidated = new LinkedHashMap<>();
+
+        /** These have changes in the entry, and must read it again. Some other group is always served. */
+        final Set<WatchGroup> deferred = new LinkedHashSet<>();
+
+        /** How often a change was given to a group. */
+        int shares;
+
         private void add(WatchGroup group, Reply.Change change) {
             changes.computeIfAbsent(group, _ -> new ArrayList<>()).add(change);
+            shares++;
+        }
+
+        /** @param served how many groups of this kind have got the row */
+        private void addOrDefer(WatchGroup group, Reply.Change change, int served) {
+            if (shares < MOST_SHARES || served < GROUPS_PER_LATER_ROW) {
+                add(group, change);
+            } else {
+                deferred.add(group);
+                changes.remove(group);
+            }
         }
     }
 
@@ -150,7 +175,7 @@ final class WatchIndex {
 
     /** @param oldRows is asked only if a watched row of a memory table has changed */
     News read(ByteBuffer entry, Supplier<OldRows> oldRows) {
-        News news = new News(new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
+        News news = new News();
         Decoder decoder = new Decoder(oldRows);
         for (MemoryEntry record = new MemoryEntry(entry); record.next(); ) {
             decoder.lastValues = mayRewrite(record) ? lastValuesOf(record) : null;
@@ -229,15 +254,22 @@ final class WatchIndex {
         }
     }
 
-    /** The nearest start at or below a key is one of the key's, or else shares all that a shorter one can have. */
+    /**
+     * The nearest start at or below a key is one of the key's, or else shares all that a shorter one can have. A start is deferred
+     * together with all shorter ones.
+     */
     private static void collectStarts(
             MemoryEntry record, Writes write, Decoder decoder, NavigableMap<Prefix, WatchGroup> starts, News news) {
         Prefix key = new Prefix(write);
+        int served = 0;
         for (var nearest = starts.floorEntry(key); nearest != null; ) {
             Prefix start = nearest.getKey();
             int shared = Arrays.mismatch(start.array, start.from, start.to, key.array, key.from, key.to);
             if (shared < 0 || shared == start.to - start.from) {
-                news.add(nearest.getValue(), decoder.decode(record, write));
+                if (news.deferred.contains(nearest.getValue())) {
+                    return;
+                }
+                news.addOrDefer(nearest.getValue(), decoder.decode(record, write), served++);
                 nearest = starts.lowerEntry(start);
             } else {
                 nearest = starts.floorEntry(new Prefix(key.array, key.from, key.from + shared));
@@ -258,14 +290,15 @@ final class WatchIndex {
         }
         byte[] array = old.array();
         int start = StoredRow.columnStart(array, old.position(), 0);
+        int served = 0;
         for (int column = 0, left = byColumn.size(); left > 0 && start < old.position() + length; column++) {
             int end = Values.end(array, start);
             Map<Prefix, WatchGroup> groups = byColumn.get(column);
             if (groups != null) {
                 left--;
                 WatchGroup group = groups.get(new Prefix(array, start, end));
-                if (group != null) {
-                    news.add(group, decoder.decode(record, write));
+                if (group != null && !news.deferred.contains(group)) {
+                    news.addOrDefer(group, decoder.decode(record, write), served++);
                 }
             }
             start = end;

@@ -356,6 +356,11 @@ public final class WatchService implements AutoCloseable {
         }
 
         @Override
+        public void defer(WatchStream watch) {
+            catchUp.add(watch);
+        }
+
+        @Override
         public void end(WatchStream watch, Reply.WatchEnd why) {
             WatchService.this.end(watch, why);
         }

@@ -16,6 +16,7 @@ import io.twinlog.ports.Coverage;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.Command;
 import io.twinlog.protocol.Reply;
+import io.twinlog.protocol.Request;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
@@ -95,6 +96,34 @@ class ManyWatchesTest extends EngineScenario {
                         versions.stream().skip(1).map(Version::position).toList());
         assertThat((long) cluster.world().trace().count(Coverage.WATCH_HISTORY_READ))
                 .isBetween(count - 1L, 3L * count);
+    }
+
+    @Test
+    void nestedBeginningsGetALargeCommitAFewAtATime() {
+        int watches = 200;
+        SimulatedNode node = follower();
+        RawSession client = new RawSession(cluster, node, 6, Access.OPEN);
+        for (int length = 1; length <= watches; length++) {
+            List<Value> start = List.of(Value.of("a".repeat(length)));
+            client.send(new Request.Call(length, 1000, 0, null, new Command.Watch(MEMORY, start, null, true)));
+        }
+        cluster.runFor(SECOND);
+        List<String> ids = many(2000, row -> "a".repeat(1 + row % watches) + "/" + row);
+
+        run(steps -> ids.forEach(id -> steps.put(MEMORY, row(id, 1))));
+        run(steps -> steps.put(MEMORY, row("a".repeat(watches), 1)));
+        cluster.runFor(10 * SECOND);
+
+        long[] sent = new long[watches + 1];
+        client.all(Reply.Changes.class)
+                .forEach(
+                        batch -> sent[(int) batch.sequence()] += batch.changes().size());
+        for (int length = 1; length <= watches; length++) {
+            assertThat(sent[length]).isEqualTo(1 + 10L * (watches - length + 1));
+        }
+        assertThat(cluster.world().trace().count(Coverage.WATCH_HISTORY_READ))
+                .as("the turns in which 200,000 changes were given out")
+                .isBetween(10, 500);
     }
 
     @Test
