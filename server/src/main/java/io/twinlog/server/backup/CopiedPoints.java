@@ -14,6 +14,7 @@ import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.TableRef;
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places a point of the other site's turn as the primary. This site made those commits later, under its own versions, and several at
@@ -22,6 +23,9 @@ import java.util.Optional;
 final class CopiedPoints {
     private final RestorePoint point;
     private final Stretch stretch;
+
+    /** From the last copied commit's time to that of its copy. */
+    private long delayMillis;
 
     private CopiedPoints(RestorePoint point, Stretch stretch) {
         this.point = point;
@@ -47,10 +51,45 @@ final class CopiedPoints {
         return mayBeCopied ? new Place(stretch, new CopiedPoints(point, stretch).search(own.position())) : own;
     }
 
+    /** The sites' clocks differ, so a search for a time begins before a step that is early enough by the primary's. */
+    private ChangePosition startFor(ChangePosition own) throws IOException {
+        long epoch = own.version().epoch();
+        if (!point.isTime() || !Generations.isStandby(epoch)) {
+            return own;
+        }
+        for (ChangeFile file : stretch.files().reversed()) {
+            ChangePosition start = file.start().version().compareTo(own.version()) < 0 ? startIn(file, own) : null;
+            if (start != null) {
+                return start;
+            }
+        }
+        return stretch.start();
+    }
+
+    private @Nullable ChangePosition startIn(ChangeFile file, ChangePosition own) throws IOException {
+        long turn = Generations.of(own.version().epoch());
+        try (ChangeFile.Reader reader = new ChangeFile.Reader(file)) {
+            ChangePosition start = null;
+            for (ChangePosition before = reader.position(); !before.equals(own); before = reader.position()) {
+                RedoRecord next = reader.next();
+                if (next == null) {
+                    break;
+                } else if (Generations.of(before.version().epoch()) < turn
+                        || progressIn(next)
+                                .filter(progress -> !progress.isNone() && !isPast(progress))
+                                .isPresent()) {
+                    start = before;
+                }
+            }
+            return start;
+        }
+    }
+
     private ChangePosition search(ChangePosition own) throws IOException {
-        try (Stretch.Cursor cursor = stretch.readFromBefore(own.version())) {
-            var _ = cursor.skipTo(own);
-            ChangePosition reached = own;
+        ChangePosition start = startFor(own);
+        try (Stretch.Cursor cursor = stretch.readFromBefore(start.version())) {
+            var _ = cursor.skipTo(start);
+            ChangePosition reached = start;
             SiteProgress had = SiteProgress.NONE;
             for (RedoRecord next = cursor.next(); next != null; next = cursor.next()) {
                 if (showsOwnTurn(own.version(), next)) {
@@ -58,22 +97,27 @@ final class CopiedPoints {
                             || (reached.equals(own)
                                     && Generations.of(next.commit().version().epoch())
                                             == Generations.of(point.version().epoch()))) {
-                        return reached;
+                        return unlessLost(reached, had);
                     }
                     break;
                 }
                 SiteProgress progress = progressIn(next).orElse(had);
-                if (isPast(progress.position().version(), progress.position().timeMillis())) {
-                    if (!had.isNone() && hasOnlyLaterRows(next)) {
-                        return reached;
-                    }
-                    throw between(reached, next, progress);
+                if (progress.isNone() && wasCurrent(had)) {
+                    break;
+                } else if (isPast(progress)) {
+                    return before(next, progress, reached, had);
+                } else if (!had.isNone() && !progress.position().equals(had.position())) {
+                    delayMillis = next.commit().position().timeMillis()
+                            - progress.position().timeMillis();
                 }
                 reached = progress.isNone() ? reached : cursor.position();
                 had = progress;
-                if (hasAll(progress)) {
+                if (progress.position().version().equals(point.version())) {
                     return reached;
                 }
+            }
+            if (wasCurrent(had)) {
+                return unlessLost(reached, had);
             }
             throw new IOException(
                     "the other site was the primary at %s, and this backup does not show that it has all up to there."
@@ -81,6 +125,31 @@ final class CopiedPoints {
                             + " Restore until " + reached.version()
                             + " for what it has, or use the other site's backups");
         }
+    }
+
+    /** For a step that ends past the point. It is left out, if none of its commits can belong to the point. */
+    private ChangePosition before(RedoRecord step, SiteProgress after, ChangePosition reached, SiteProgress had)
+            throws IOException {
+        Optional<CommitSummary> first = TableRows.rowOf(TableRef.COPIED, step)
+                .map(row -> CommitSummary.allIn(row).getFirst());
+        Version next = first.map(CommitSummary::version).orElse(after.position().version());
+        boolean hasOnlyLaterRows = first.map(commit -> isPast(commit.version(), commit.timeMillis()))
+                .orElseGet(() -> writesNoRows(step) || wasCurrent(had));
+        if (had.isNone() || !hasOnlyLaterRows || Timeline.mayHaveComeBy(point.version(), next)) {
+            throw between(reached, step, after);
+        } else if (!point.isTime()
+                && LostHistory.endsWithEra(after)
+                && next.equals(after.position().version())) {
+            throw LostHistory.refusal(point, reached.version());
+        }
+        return unlessLost(reached, had);
+    }
+
+    private ChangePosition unlessLost(ChangePosition reached, SiteProgress had) throws IOException {
+        if (point.isTime() && LostHistory.endsWithEra(had) && LostHistory.mayHold(point.millis(), had.position())) {
+            throw LostHistory.refusal(point, reached.version());
+        }
+        return reached;
     }
 
     /** A primary may have been replaced unawares, unless it then commits for a caller. Its own work and its fence show nothing. */
@@ -106,22 +175,18 @@ final class CopiedPoints {
                 .map(site -> site.phase() == SiteRecord.Phase.FOLLOWING ? site.progress() : SiteProgress.NONE);
     }
 
-    /** For a step that ends past the point. An edit of the schema is always a step's last commit. */
-    private boolean hasOnlyLaterRows(RedoRecord step) {
-        return TableRows.rowOf(TableRef.COPIED, step)
-                .map(row -> CommitSummary.allIn(row).getFirst())
-                .map(first -> isPast(first.version(), first.timeMillis()))
-                .orElseGet(() -> writesNoRows(step));
+    private boolean isPast(SiteProgress progress) {
+        return isPast(progress.position().version(), progress.position().timeMillis());
     }
 
     private boolean isPast(Version primarys, long timeMillis) {
         return primarys.compareTo(point.version()) > 0 || timeMillis > point.millis();
     }
 
-    private boolean hasAll(SiteProgress progress) {
+    /** The record has that time by this site's clock, which is ahead of the primary's by no more than a commit's delay. */
+    private boolean wasCurrent(SiteProgress progress) {
         return point.isTime()
-                ? progress.currentAtMillis() >= point.millis()
-                : progress.position().version().equals(point.version());
+                && progress.currentAtMillis() - Math.max(TimeSearch.SKEW_MILLIS, delayMillis) >= point.millis();
     }
 
     private IOException between(ChangePosition before, RedoRecord next, SiteProgress after) {

@@ -1,5 +1,6 @@
 package io.twinlog.server.backup;
 
+import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import io.twinlog.server.storage.BackupPosition;
 import io.twinlog.transactions.state.ChangePosition;
@@ -45,7 +46,26 @@ record Timeline(List<Stretch> stretches) {
         if (place.position.equals(last.end()) && last.throughMillis() < time.millis()) {
             throw endsBefore(place.stretch, time);
         }
+        if (LostHistory.mayHold(time.millis(), place.position) && isEraOfAPrimary(place)) {
+            throw LostHistory.refusal(time, place.position.version());
+        }
         return place;
+    }
+
+    private static boolean isEraOfAPrimary(Place place) throws IOException {
+        Version version = place.position.version();
+        if (version.position() != 0 || Generations.isStandby(version.epoch())) {
+            return false;
+        }
+        try (Stretch.Cursor cursor = place.stretch.readFromBefore(new Version(version.epoch() - 1, Long.MAX_VALUE))) {
+            for (RedoRecord next = cursor.next(); next != null; next = cursor.next()) {
+                if (next.commit().version().compareTo(version) >= 0) {
+                    return next.commit().position().equals(place.position)
+                            && next.commit().beginsEra();
+                }
+            }
+            return false;
+        }
     }
 
     private Place findVersion(RestorePoint point) throws IOException {
@@ -76,6 +96,9 @@ record Timeline(List<Stretch> stretches) {
                     break;
                 } else if (next.commit().version().compareTo(wanted) > 0) {
                     checkCameAfter(wanted, next.commit().version(), reached.version());
+                    if (next.commit().beginsEra()) {
+                        throw LostHistory.refusal(RestorePoint.of(wanted), reached.version());
+                    }
                     break;
                 }
                 reached = cursor.position();
@@ -85,10 +108,14 @@ record Timeline(List<Stretch> stretches) {
     }
 
     /** A commit that a reset has moved to the end of its epoch may have been answered with an earlier version. */
-    private static void checkCameAfter(Version wanted, Version next, Version previous) throws IOException {
-        if (next.epoch() == wanted.epoch()
+    static boolean mayHaveComeBy(Version wanted, Version next) {
+        return next.epoch() == wanted.epoch()
                 && next.position() >= Version.END_OF_EPOCH
-                && wanted.position() < Version.END_OF_EPOCH) {
+                && wanted.position() < Version.END_OF_EPOCH;
+    }
+
+    private static void checkCameAfter(Version wanted, Version next, Version previous) throws IOException {
+        if (mayHaveComeBy(wanted, next)) {
             throw new IOException(
                     ("a reset has left it unknown which of the last commits of epoch %d came by version %s."
                                     + " Restore until %s to leave them out, or until %d.0 to have them")

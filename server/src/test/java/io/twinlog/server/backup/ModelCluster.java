@@ -73,6 +73,12 @@ final class ModelCluster {
         clockShiftMillis = millis;
     }
 
+    /** As in a real cluster, the clock gives its epoch. */
+    void beginEraNow() {
+        highestEpoch = wallMillis() - 1;
+        beginEra();
+    }
+
     void beginEra() {
         WriteBatch effects = new WriteBatch();
         disk.reset(++index, ++highestEpoch, effects);
@@ -146,8 +152,20 @@ final class ModelCluster {
         return commit(null, siteRecord(phase, progress));
     }
 
+    /** From then on it keeps its change log through an era. */
+    void pair() {
+        commit(
+                null,
+                siteRecord(SiteRecord.inEffect(null, ID, 0)
+                        .pairedWith(ID + 1, 0, ID)
+                        .confirmedIn(disk.epoch())));
+    }
+
     private static ByteSink siteRecord(SiteRecord.Phase phase, SiteProgress progress) {
-        SiteRecord record = SiteRecord.inEffect(null, ID, 0).turning(phase, 0, progress);
+        return siteRecord(SiteRecord.inEffect(null, ID, 0).turning(phase, 0, progress));
+    }
+
+    private static ByteSink siteRecord(SiteRecord record) {
         ByteSink writes = new ByteSink();
         Writes.append(writes, TableRef.SITE, SiteRecord.key(), record.encode(), null);
         return writes;
