@@ -102,10 +102,12 @@ class ManyWatchesTest extends EngineScenario {
     void nestedBeginningsGetALargeCommitAFewAtATime() {
         int watches = 200;
         SimulatedNode node = follower();
-        RawSession client = new RawSession(cluster, node, 6, Access.OPEN);
+        // Each has a connection of its own, so that none falls behind for lack of room.
+        List<RawSession> clients = many(watches, _ -> new RawSession(cluster, node, 6, Access.OPEN));
         for (int length = 1; length <= watches; length++) {
             List<Value> start = List.of(Value.of("a".repeat(length)));
-            client.send(new Request.Call(length, 1000, 0, null, new Command.Watch(MEMORY, start, null, true)));
+            clients.get(length - 1)
+                    .send(new Request.Call(1, 1000, 0, null, new Command.Watch(MEMORY, start, null, true)));
         }
         cluster.runFor(SECOND);
         List<String> ids = many(2000, row -> "a".repeat(1 + row % watches) + "/" + row);
@@ -114,12 +116,10 @@ class ManyWatchesTest extends EngineScenario {
         run(steps -> steps.put(MEMORY, row("a".repeat(watches), 1)));
         cluster.runFor(10 * SECOND);
 
-        long[] sent = new long[watches + 1];
-        client.all(Reply.Changes.class)
-                .forEach(
-                        batch -> sent[(int) batch.sequence()] += batch.changes().size());
         for (int length = 1; length <= watches; length++) {
-            assertThat(sent[length]).isEqualTo(1 + 10L * (watches - length + 1));
+            assertThat(clients.get(length - 1).all(Reply.Changes.class))
+                    .flatMap(Reply.Changes::changes)
+                    .hasSize(1 + 10 * (watches - length + 1));
         }
         assertThat(cluster.world().trace().count(Coverage.WATCH_HISTORY_READ))
                 .as("the turns in which 200,000 changes were given out")
