@@ -18,7 +18,7 @@ Each has a test that is expected to fail, which its own file names.
 The argument was that a bit can flip before a row's checksum is made, so only another node can tell. That assumes that each node makes the checksum.
 Let the lock manager make it once, send it in the log, and have every node store it with the row and check it at each read from the store. A flip before it is made is in the log, so all nodes have it and none differs. A flip after it is found before the row is served, with no other node, and the read is refused as for a bad block.
 
-It was not built. It changes the stored form of every disk row, and so checkpoints, backups, the standby's copy and the comparisons, and old rows need a rewrite that cannot vouch for what it reads. RocksDB's own protection of each key in its write path would narrow the window with no new format. That was not tried.
+It was not built. It changes the stored form of every disk row, and so checkpoints, backups, the standby's copy and the comparisons, and old rows need a rewrite that cannot vouch for what it reads. RocksDB's own checksum of each key in a memtable narrows the window with no new format, and is now on. Its Java binding has no way to protect a batch before that.
 
 ## A wrong schema
 
@@ -33,7 +33,7 @@ Both arguments give a twin run, a power cut of every seat, and say that the clus
 
 It was not built, because of who pays. Every power cut of a whole site, and every reboot of a cluster of one seat, would stop logins until a person came, where 0.8 promises that it recovers alone. The wait brings back no commit either. It only makes sure that the question is asked. That trade is the owner's to make, and the tests show the fault until then.
 
-A side that was restored with `--disk-restored` has been told to go on, so no wait applies to it. It cannot know of the other side until it hears it, and that part stands. The 1.6 s for which undecided sides go on serving after they have met does not: both could withhold their tables while they wait for a verdict.
+A side that was restored with `--disk-restored` has been told to go on, so no wait applies to it. It cannot know of the other side until it hears it, and that part stands. The 1.6 s for which undecided sides go on serving after they have met did not, and both now stop while they wait for a verdict.
 
 ## A rolled-back process
 

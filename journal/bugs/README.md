@@ -496,6 +496,7 @@ A bug that touches several parts stands under one of them.
 | [A lagging standby repeated entries of the trail](a-lagging-standby-repeats-entries.md) | Fixed |
 | [A large commit stalled on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |
+| [A new standby ended its primary's hold](a-new-standby-ended-its-primarys-hold.md) | Fixed |
 | [A new client's revoked token waited for the primary](a-new-clients-revoked-token-waited-for-the-primary.md) | Fixed |
 | [A planned switch hid an era's gap](a-switch-hid-an-eras-gap.md) | Fixed |
 | [A planned switch trusted a fence that had been taken back](a-switch-trusted-an-old-fence.md) | Fixed |

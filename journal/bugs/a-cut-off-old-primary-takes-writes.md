@@ -8,4 +8,7 @@
 
 **What should do.** A primary could serve only under a lease that the link renews, which a forced promotion waits out. But then the loss of the standby or the link stops the primary, unless a third site decides. Neither has been built.
 
+Nothing weaker can work. Take a second run, in which the standby and every link are destroyed at the moment of the cut. The primary sees the same in both, so it either stops in both or serves in both. With a lease, a cluster would thus be less available with a standby than without one, and each restart of a link could stop logins. That trade is the owner's to make.
+A site could notice its own pause, and then wait as after a reset. That leaves the cut, and stops a primary after any stall while its link is down.
+
 **Test.** `ReplacedPrimaryTest.oneThatWasOnlyCutOffTakesNoWrites`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A start that was cut short left a standby below its primary
 
-**Fixed**, and never released. **Found by** a review.
+**Fixed**, and never released. **Found by** a review, and shown by an independent test.
 
 **How it showed.** A primary was forced back and gave its standby up. `start --discard` paired it again, and was interrupted before it had enlisted the standby. A forced promotion then gave epoch 2 × 10^13 after 4 × 10^13.
 

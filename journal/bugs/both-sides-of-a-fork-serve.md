@@ -15,5 +15,6 @@
   - *The lower era, then the lower epoch.* A machine that goes back without notice adds only one to its old epoch. On real processes, three intact seats that had been reset twice gave way, and a balance of 250 read 100.
   - *The side that was first reset later.* A disk that goes back is reset right at the end of its log, but so is the intact side if the snapshot was taken just before a restart. And a beacon has only 32 marks.
 - **Rejected.** "The side with more seats prevails" lets an operator's mistake outgrow the intact cluster.
-- **Cost.** About 15 bytes for each verdict in every report, until all nodes have been down at once. The loser serves until the sides have heard each other, and undecided sides for about 1.6 s more.
+- **Cost.** About 15 bytes for each verdict in every report, until all nodes have been down at once. The loser serves until the sides have heard each other.
+  Undecided sides at first served for 1.6 s more, in case a verdict came. Now both stop at once, so the intact side may have a short failover until its verdict has spread.
 - **Test.** `RivalSeatsTest`. `orStraightAfterTheSnapshot` failed under both orders.

@@ -87,8 +87,9 @@ public final class RivalHistories {
                         .filter(this::wentBack)
                         .map(rival -> new Verdict(
                                 context.history().seating(), lineageOf(rival).seating(), PROVEN))));
+        // Neither side serves while a verdict may still be on its way, since either may turn out to have lost.
         undecided = rivals.stream()
-                .filter(rival -> hasHadItsSay(rival) && leadOver(rival) == 0)
+                .filter(rival -> workingSince.containsKey(rival.seat) && leadOver(rival) == 0)
                 .map(rival -> lineageOf(rival).seating())
                 .distinct()
                 .toList();
@@ -117,7 +118,7 @@ public final class RivalHistories {
     }
 
     /**
-     * Verdicts need time to spread. Otherwise both sides could give way, or wait for nothing. And the node that the sides meet
+     * Verdicts need time to spread. Otherwise both sides could give way. And the node that the sides meet
      * in could exit before the rest of its side knew to stop.
      */
     private boolean hasHadItsSay(Peer rival) {

@@ -41,7 +41,9 @@ final class Authors {
             return new Author(caller.principal(), run.notes());
         } else if (call.isOwn()) {
             List<AuditNote> notes = new ArrayList<>(run.notes());
-            notes.addAll(ofCredentials(call, writes, memory));
+            ofCredentials(call, writes, memory).stream()
+                    .filter(note -> !note.action().equals(AuditWords.CONFIRMS))
+                    .forEach(notes::add);
             return new Author(caller.principal(), notes);
         } else if (run.schemaChange() != null) {
             return new Author(
@@ -53,7 +55,7 @@ final class Authors {
         return new Author(caller.principal(), caller.isAdmin() ? ofCredentials(call, writes, memory) : List.of());
     }
 
-    /** The store's own work writes a credential only when its time is up. */
+    /** The store's own work writes a credential only when its time is up, and deletes a hold only for another. */
     private static List<AuditNote> ofCredentials(Call call, byte[] writes, MemoryState memory) {
         int credentials = idOf(CredentialChanges.TABLE, memory);
         int holders = call.isOwn() ? -1 : idOf(CredentialHolders.TABLE.name(), memory);

@@ -55,7 +55,7 @@ final class RocksOptions implements AutoCloseable {
 
     /** @param strict whether a file that is missing or cut short stops the database from opening */
     RocksOptions(StoreKind kind, long memoryBytes, boolean strict) {
-        options = strict ? trackingLogFiles() : new Options().setParanoidChecks(false);
+        options = strict ? withAllChecks() : new Options().setParanoidChecks(false);
         long memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
         cache = new LRUCache(memoryBytes - 2 * memtableBytes, -1, false, 0.5);
         // Indexes and filters come in small parts through the cache, so memory does not grow with the data.
@@ -129,13 +129,16 @@ final class RocksOptions implements AutoCloseable {
         return budget.limit() >= 16_384 ? -1 : budget.storeFiles();
     }
 
-    /** Otherwise recovery takes an older log file that is missing, or cut between two records, for a whole one. */
-    private static Options trackingLogFiles() {
-        // RocksJava has no setter for it.
-        Properties named = new Properties();
-        named.setProperty("track_and_verify_wals_in_manifest", "true");
-        try (DBOptions database = DBOptions.getDBOptionsFromProps(named);
-                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+    /** RocksJava has no setters for these. */
+    private static Options withAllChecks() {
+        // Otherwise recovery takes an older log file that is missing, or cut between two records, for a whole one.
+        Properties ofDatabase = new Properties();
+        ofDatabase.setProperty("track_and_verify_wals_in_manifest", "true");
+        // Otherwise a row has no checksum until its memtable is flushed, which can take hours.
+        Properties ofFamily = new Properties();
+        ofFamily.setProperty("memtable_protection_bytes_per_key", "4");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(ofDatabase);
+                ColumnFamilyOptions family = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(ofFamily)) {
             return new Options(database, family);
         }
     }

@@ -113,7 +113,11 @@ class RivalSeatsTest {
 
     private void expectToWaitUntilOneIsChosen(List<SimulatedNode> chosen, long count) {
         cluster.heal();
-        cluster.runFor(10 * SECOND);
+        cluster.runFor(SECOND);
+        assertThat(cluster.nodes())
+                .as("the nodes a second after the sides could meet")
+                .allMatch(node -> node.node().cluster().leadership() == 0);
+        cluster.runFor(9 * SECOND);
         assertThat(cluster.nodes()).allSatisfy(node -> {
             assertThat(node.node().cluster().leadership()).isZero();
             assertThat(node.node().cluster().whyUnavailable()).contains("twinlog seats prevail");

@@ -57,6 +57,9 @@ public final class SiteOperations implements Operation {
             SiteRecord record = recordIn(workspace.withLocks(), true);
             long epoch = workspace.state.epoch();
             boolean isFirst = record.marks().confirmedEpoch() == 0 && record.epoch() <= epoch;
+            if (record.phase() == Phase.PRIMARY && record.epoch() <= epoch) {
+                SiteTables.keepOwnHold(workspace.withLocks());
+            }
             if (record.awaitsOtherIn(epoch)) {
                 store(workspace.withLocks(), record.with(record.revocations().askedAgain()));
             } else if (isFirst && record.phase() == Phase.PRIMARY) {

@@ -10,7 +10,9 @@ import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.Redaction;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.SchemaEdit;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.storage.memory.RowKey;
 import io.twinlog.transactions.site.CopiedRows;
 import io.twinlog.transactions.site.TableRows;
 import io.twinlog.transactions.state.CredentialChanges;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a primary's tables and writes a standby's, as they are stored: with the same IDs, and with the entries of their indexes. */
@@ -103,13 +106,26 @@ public final class SiteTables {
 
     /** For a standby that has caught up, and so has every revocation that its disks may have lost. */
     static void endOwnHold(LockingWorkspace workspace) {
+        forStandbysHolds(workspace, (table, hold) -> workspace.repeat(table, hold.key(), null));
+    }
+
+    /** For a site that was promoted before that. Its own standby would end a standby's hold, so it becomes one that only an operator ends. */
+    static void keepOwnHold(LockingWorkspace workspace) {
+        RowKey lasting = new RowKey(CredentialHold.key("promoted-" + workspace.state.epoch()));
+        forStandbysHolds(workspace, (table, hold) -> {
+            workspace.overwrite(table, hold.key(), null, hold.value());
+            var _ = workspace.write(table, lasting, new ByteSink().writeRaw(hold.value()), new ByteSink());
+        });
+    }
+
+    private static void forStandbysHolds(LockingWorkspace workspace, BiConsumer<TableRef, StoredRow> step) {
         workspace.schema().find(CredentialChanges.TABLE).map(TableRef::of).ifPresent(table -> {
-            List<byte[]> holds = new ArrayList<>();
+            List<StoredRow> holds = new ArrayList<>();
             KeyRange range = KeyRange.ordered(
                     CredentialHold.key(CredentialHold.OF_STANDBY + "-"),
                     CredentialHold.key(CredentialHold.OF_STANDBY + "."));
-            workspace.scan(table, range, Limits.SCAN_ROWS, true, row -> holds.add(row.key()));
-            holds.forEach(key -> workspace.repeat(table, key, null));
+            workspace.scan(table, range, Limits.SCAN_ROWS, true, holds::add);
+            holds.forEach(hold -> step.accept(table, hold));
         });
     }
 

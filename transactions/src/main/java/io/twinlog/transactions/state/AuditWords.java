@@ -18,6 +18,7 @@ public record AuditWords(String action, String target) {
     public static final AuditWords TRANSACTION = new AuditWords("transaction", "");
 
     public static final String KEEPS_TOKEN = "keep old token";
+    public static final String CONFIRMS = "confirm credentials";
     public static final String RETIRES_TOKEN = "retire old token";
 
     private static final int HASH = 1;
@@ -71,7 +72,7 @@ public record AuditWords(String action, String target) {
         String name = Keys.decode(key).getFirst() instanceof Value.Text(String text) ? text : "";
         int mark = name.indexOf(CredentialHold.MARK);
         if (mark == 0) {
-            return new AuditWords(value == null ? "confirm credentials" : "hold credentials", "");
+            return new AuditWords(value == null ? CONFIRMS : "hold credentials", "");
         } else if (mark > 0) {
             return new AuditWords(value == null ? RETIRES_TOKEN : KEEPS_TOKEN, name.substring(0, mark));
         } else if (value == null) {

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of the credentials counts as done only once no other site can take the old ones. */
 class RevocationsTest {
@@ -222,6 +224,26 @@ class RevocationsTest {
 
         assertHoldsItsCredentials(west);
         pair.startLink();
+        pair.awaitSameTables();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theHoldOfOneThatIsPromotedBeforeThatOutlastsAnySwitch(boolean copiesAnew) {
+        pair.follow().task().kill();
+        pair.await(pair.site(east).forgetOther());
+        pair.await(Sites.start(pair.site(west), pair.site(east), false));
+        pair.await(pair.site(west).promote(true, 0));
+        if (copiesAnew) {
+            pair.await(Sites.start(pair.site(east), pair.site(west), true));
+        }
+
+        pair.startLink();
+        pair.awaitPhase(east, Phase.FOLLOWING);
+        pair.switchTo(east);
+        pair.awaitPhase(west, Phase.FOLLOWING);
+
+        List.of(east, west).forEach(this::assertHoldsItsCredentials);
         pair.awaitSameTables();
     }
 
