@@ -1,9 +1,12 @@
-# A bad block that the opening needs costs a vote that the others need
+# A bad block that the opening needed cost a vote that the others needed
 
-**Open.** Found by reading the code, while [a needless read](opening-the-tables-reads-their-last-row.md) was traced. 0.7.0 has it too.
-
-- **How it would show.** One of three seats is being refilled. Another has a bad block in its tables, and restarts or reopens them. If the opening reads that block, the disk gives up its vote at once, although its log is sound. The disk log then has no majority, and the cluster waits for `recover` or a restore. The third disk has every commit that it had flushed.
-- **Cause.** `DiskReplica.onFault` keeps a needed vote only for a running member. The opening reads the blocks with the engine's state and the store's notes, and may read a neighbouring block of rows in each file.
-- **What a fix needs.** A disk that keeps its log and its vote while only its tables are replaced.
-- **Not reopening** while another seat is refilled was judged on paper. A node with failed tables holds back its acknowledgements once it is far behind, so under load the new disk could never be made a voter.
-- **Test.** `FailingDisksTest.tablesThatCannotBeOpenedCostNoVoteDuringARebuild` is expected to fail.
+- **Found by** reading the code, while [a needless read](opening-the-tables-reads-their-last-row.md) was traced. 0.7.0 has it too.
+- **How it showed.** One of three seats was being refilled. Another had a bad block in its tables, and restarted or reopened them. If the opening read that block, the disk gave up its vote at once, although its log was sound. The disk log then had no majority, and the cluster waited for `recover` or a restore.
+- **Cause.** `DiskReplica.onFault` kept a needed vote only for a running member. Tables that were gone, beside a log that had been cut, cost the vote too.
+- **Fix.** Such a disk first listens to the other seats (`LostTables`). If they are a majority without it, it is rebuilt as before. Otherwise it sets only its tables aside, fetches another seat's, and starts again with its own id, ballot and log.
+  That is safe because a voter's promises are all in its log, and tables hold only what is committed. The copy must reach the start of the log, and be of the same era. A disk with any mark against it is still given up, and so is one that loses the copy too.
+- **Considered.** A member that votes while it has no tables would keep the lock manager meanwhile. But the tables hold the voters and the base of the log, and a member without those could report a wrong commit index.
+  Not reopening during a refill was judged on paper: a node with failed tables holds back its acknowledgements once it is far behind, so under load the new disk could never be made a voter.
+- **Cost.** Nothing commits until the copy has come, and it begins after 3.2 s of listening. A damaged node that hears no other seat now waits with its files in place.
+- **Left open.** [The only source must not restart meanwhile](a-restart-beside-lost-tables-leaves-no-majority.md).
+- **Test.** `FailingDisksTest.tablesThatCannotBeOpenedCostNoVoteDuringARebuild`, `theLeadersTablesAreReplacedWhileItKeepsItsLog` and `suchADiskWaitsWhileTheOnlySourceIsCutOff`.

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -62,16 +63,25 @@ final class CheckpointSeeker {
         }
     }
 
-    /** Returns when it next has work. */
+    /** For a member that needs a copy. Returns when it next has work. */
     long poll(Raft raft, Consumer<CheckpointFetch> onComplete) {
+        // After a failure no source may be ahead of us, and none can get ahead if the majority needs us.
+        return poll(raft.log().commitIndex() + 1, _ -> true, raft::abandonCopy, onComplete);
+    }
+
+    /** For a disk that has no member until the copy has come. */
+    long poll(LostTables lost, Consumer<CheckpointFetch> onComplete) {
+        return poll(lost.leastIndex, lost::isSource, () -> {}, onComplete);
+    }
+
+    private long poll(long atLeast, Predicate<Peer> allowed, Runnable onFailure, Consumer<CheckpointFetch> onComplete) {
         if (fetch != null && fetch.failed()) {
             Coverage.DISK_COPY_SOURCE_FAILED.mark();
             LOG.debug("A checkpoint's source failed");
             suspects.add(fetch.source());
             keepRemains(fetch);
             tryAgainAt = context.now() + context.intervals.heartbeat();
-            // No source may be ahead of us, and none can get ahead if the majority needs us.
-            raft.abandonCopy();
+            onFailure.run();
         }
         if (fetch == null) {
             if (context.now() < tryAgainAt) {
@@ -83,6 +93,7 @@ final class CheckpointSeeker {
             Peer chosen = peers.chooseSource(
                     peer -> peer.standing().diskPhase() == DiskPhase.ACTIVE
                             && peer.standing().diskHealthy()
+                            && allowed.test(peer)
                             && !suspects.contains(peer.seat),
                     peer -> peer.standing().diskCaughtUp() && !peer.standing().leadsDisk());
             if (chosen == null) {
@@ -94,7 +105,7 @@ final class CheckpointSeeker {
             fetch = new CheckpointFetch(
                     context,
                     chosen,
-                    raft.log().commitIndex() + 1,
+                    atLeast,
                     unfinished != null ? unfinished : context.ports.tableStore().install(),
                     point);
             unfinished = null;

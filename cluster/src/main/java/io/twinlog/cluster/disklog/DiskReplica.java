@@ -1,5 +1,6 @@
 package io.twinlog.cluster.disklog;
 
+import io.twinlog.cluster.ClusterSettings;
 import io.twinlog.cluster.DiskMachine;
 import io.twinlog.cluster.ForeignFolderException;
 import io.twinlog.cluster.Provenance;
@@ -40,6 +41,14 @@ public final class DiskReplica {
     private static final Logger LOG = NodeLog.of(DiskReplica.class);
     private static final String OUTVOTED = "its tables were found to differ from a majority's";
 
+    /** How far the replacement of {@link LostTables} has come. */
+    private enum Mending {
+        NONE,
+        DECIDING,
+        EMPTYING,
+        FETCHING
+    }
+
     public final DiskReporter reporter;
 
     private final ClusterContext context;
@@ -75,6 +84,11 @@ public final class DiskReplica {
     private boolean lacksLineage;
 
     private @Nullable LogReplay replay;
+    private @Nullable LostTables lostTables;
+    private Mending mending = Mending.NONE;
+    /** Whether lost tables were replaced since a member last ran. A disk that loses the copy too is given up. */
+    private boolean tablesReplaced;
+
     private long condemnedDisk;
     /** The seat whose message the member was last offered before any halt at a fork. */
     private String lastSender = "";
@@ -258,8 +272,63 @@ public final class DiskReplica {
             context.ports.tableStore().write(new WriteBatch(), true, () -> {});
             awaitReopening(store, detail);
         } else if (stores.onDamage(store)) {
-            giveUp("it is damaged: " + detail);
+            onUnusable(store, "it is damaged: " + detail);
         }
+    }
+
+    private void onUnusable(Store store, String reason) {
+        if (member != null || !store.equals(context.ports.tableStore()) || mending == Mending.FETCHING) {
+            giveUp(reason);
+        } else if (mending == Mending.NONE) {
+            onTablesLost(reason, () -> giveUp(reason));
+        }
+    }
+
+    /** @param giveUp for when the disk's vote is not to be kept */
+    private void onTablesLost(String reason, Runnable giveUp) {
+        ClusterSettings settings = context.settings;
+        if (tablesReplaced
+                || stores.areDoomed()
+                || trust.barred()
+                || settings.diskRestored()
+                || settings.seats().size() == 1) {
+            giveUp.run();
+            return;
+        }
+        endBoot();
+        mending = Mending.DECIDING;
+        LostTables.read(
+                context,
+                peers,
+                reason,
+                giveUp,
+                life.during(found -> found.filter(lost -> lost.identity.diskId() != condemnedDisk)
+                        .ifPresentOrElse(this::keepVoteForNow, giveUp)));
+    }
+
+    private void keepVoteForNow(LostTables lost) {
+        lostTables = lost;
+        context.levels.adoptStored(lost.identity.level());
+        context.join(Objects.requireNonNull(lost.identity.bootstrapConfig()));
+        peers.forgetOtherClusters();
+        context.requestReview();
+    }
+
+    private void reviewLostTables(LostTables lost) {
+        if (mending != Mending.EMPTYING && lost.shouldGiveUp()) {
+            lost.giveUp.run();
+        } else if (mending == Mending.DECIDING && lost.isTimeToCopy()) {
+            LOG.warn(
+                    "The others need this disk's vote, so it keeps its log and replaces only its tables, because {}",
+                    lost.reason);
+            mending = Mending.EMPTYING;
+            stores.emptyTables(() -> mending = Mending.FETCHING);
+        }
+    }
+
+    /** Why the disk has no tables, while it keeps its vote; empty otherwise. */
+    String lossOfTables() {
+        return lostTables == null ? "" : lostTables.reason;
     }
 
     private void noteDamage(Store store, String detail) {
@@ -290,6 +359,13 @@ public final class DiskReplica {
     public long poll() {
         if (!life.hasBegun()) {
             open();
+        }
+        LostTables lost = lostTables;
+        if (lost != null && mending == Mending.FETCHING && !writeFailure.lasts()) {
+            return seeker.poll(lost, fetched -> {
+                tablesReplaced = true;
+                install(fetched, lost.ballot);
+            });
         }
         if (member == null) {
             return Long.MAX_VALUE;
@@ -328,6 +404,9 @@ public final class DiskReplica {
         trust.flushCounter.noteEpoch(context.newestConfig().epoch().number());
         rivalHistories.review();
         writeFailure.review(this::mayReopen, this::recover);
+        if (lostTables != null) {
+            reviewLostTables(lostTables);
+        }
         RaftLog log = log();
         if (identity != null && image != null && identity.bootstrapConfig() == null && !joining) {
             seekCluster(identity, image);
@@ -528,6 +607,8 @@ public final class DiskReplica {
             String mismatch = loaded.mismatch(bootstrapConfig);
             if (found.diskId() == condemnedDisk || found.diskId() == loaded.condemnedDisk()) {
                 giveUpKeepingFiles(OUTVOTED);
+            } else if (mismatch != null && loaded.header() == null) {
+                onTablesLost(mismatch, () -> giveUpKeepingFiles(mismatch));
             } else if (mismatch != null) {
                 giveUpKeepingFiles(mismatch);
             } else if (loaded.tailIsPartial() && loaded.tail() != null) {
@@ -608,6 +689,7 @@ public final class DiskReplica {
         trust.onMemberStarted(member.group.raft);
         image = null;
         checkedLog = null;
+        tablesReplaced = false;
         keepLevel();
         enter(DiskPhase.ACTIVE);
     }
@@ -712,6 +794,8 @@ public final class DiskReplica {
         haltedAt = Long.MAX_VALUE;
         joining = false;
         image = null;
+        lostTables = null;
+        mending = Mending.NONE;
         enter(DiskPhase.OPENING);
         dropCheckpoints();
         if (replay != null) {

@@ -35,6 +35,10 @@ final class Stores {
         return !doomed.contains(store);
     }
 
+    boolean areDoomed() {
+        return !doomed.isEmpty();
+    }
+
     void doomBoth() {
         setAsideDiscarded = false;
         doomed = List.of(log, tables);
@@ -60,6 +64,12 @@ final class Stores {
             done.run();
         });
         return () -> setAside(tables, emptied);
+    }
+
+    /** Sets the tables aside, and leaves the log as it is. */
+    void emptyTables(Runnable done) {
+        setAsideDiscarded = false;
+        setAside(tables, life.during(done));
     }
 
     /** Whatever is set aside, now or next, stays until an operator deletes it. */

@@ -1,5 +1,6 @@
 package io.twinlog.simulation.cluster;
 
+import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -110,7 +111,6 @@ class FailingDisksTest {
     }
 
     @Test
-    @KnownBug(journal = "a-bad-block-that-the-opening-needs-costs-a-vote", failsWith = "the votes given up")
     void tablesThatCannotBeOpenedCostNoVoteDuringARebuild() {
         ToyCluster all = ToyCluster.running(1, 3);
         ToyNode replaced = all.followers().getFirst();
@@ -125,6 +125,70 @@ class FailingDisksTest {
                 .as("the votes given up")
                 .isZero();
         replaced.start();
+        all.expectAgreement(all.nodes);
+    }
+
+    /** The leader's last entries are then in no other log. The node stops at each step of the replacement in turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 3100, 3200, 3210, 3220, 3230, 3240, 3260, 3300, 3400})
+    void theLeadersTablesAreReplacedWhileItKeepsItsLog(int restartAfterMillis) {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.world.runFor(20 * SECOND);
+        ToyNode damaged = all.leader();
+        ToyNode replaced = all.followers().getFirst();
+        replaced.kill();
+        replaced.wipe();
+        all.world.runFor(SECOND);
+
+        damaged.kill();
+        damaged.tableDisk.corrupt();
+        damaged.start();
+        replaced.start();
+        if (restartAfterMillis >= 0) {
+            all.world.runFor(restartAfterMillis * MILLISECOND);
+            damaged.restart();
+        }
+
+        all.expectAgreement(all.nodes);
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP)).isZero();
+    }
+
+    @Test
+    void suchADiskWaitsWhileTheOnlySourceIsCutOff() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode source = all.leader();
+        ToyNode replaced = all.followers().getFirst();
+        ToyNode damaged = all.followers().getLast();
+        all.isolate(List.of(source));
+        replaced.kill();
+        replaced.wipe();
+        replaced.start();
+
+        damaged.tableDisk.corrupt();
+        damaged.restart();
+        all.world.runFor(20 * SECOND);
+
+        assertThat(damaged.cluster.status().waitingFor()).contains("needs a copy of the disk tables");
+        all.network.heal();
+        all.expectAgreement(all.nodes);
+    }
+
+    @Test
+    @KnownBug(journal = "a-restart-beside-lost-tables-leaves-no-majority", failsWith = "the votes given up")
+    void itKeepsItsVoteThoughTheOnlySourceRestarts() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        all.world.runFor(5 * SECOND);
+        List<ToyNode> followers = all.followers();
+        all.nodes.forEach(ToyNode::kill);
+        followers.getFirst().wipe();
+        followers.getLast().tableDisk.corrupt();
+
+        all.nodes.forEach(ToyNode::start);
+        all.world.runFor(10 * SECOND);
+
+        assertThat(all.world.trace().count(Coverage.DISK_VOTE_GIVEN_UP))
+                .as("the votes given up")
+                .isZero();
         all.expectAgreement(all.nodes);
     }
 
