@@ -10,5 +10,5 @@
   Pauses of at most 100 ms, and then 200, did not keep a follower with a third of the speed, because each run lets in a whole window.
 - **Cost.** An overloaded cluster now goes at its last spare's pace, and a call may wait 400 ms for one pause. A load above a fifth of the peak, which that follower cannot carry, stays queued once it has begun to.
   That is the choice of a node to spare over the rate. [At full size](../failures-at-full-size.md#the-last-spare-follower) it made a lost zone take 225 s and not 136, beside a follower at half speed.
-- **Left open.** A last spare that is [still copying](a-slow-spare-cannot-rejoin-under-overload.md) is not waited for.
+- **Later.** A last spare that is [still copying](a-slow-spare-cannot-rejoin-under-overload.md) is waited for too.
 - **Test.** `FlowTest.soItDoesIfSomeFollowersHaveHalfOfTheOthersSpeed`, `theLastSpareStaysInTheLogWhileAZoneIsAway` and `aLastSpareThatCannotKeepUpAnywayCostsAnOverloadNothing`; `FollowerThrottleTest`.

@@ -41,6 +41,9 @@ final class FollowerPipeline {
     /** With this much in flight, a slow link may be the only reason why nothing is acknowledged. */
     private static final int MUCH_BYTES = 64 << 10;
 
+    /** What may be in flight at first after a connection has failed under its load. */
+    private static final int RESENT_BYTES = 4 << 10;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class InFlight {
@@ -78,12 +81,16 @@ final class FollowerPipeline {
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private final Map<Member, Ban> bans = new HashMap<>();
     private long inFlightBytes;
+    /** How much may be in flight. It grows by all that is acknowledged. */
+    private long windowBytes;
+
     private long sentIndex;
     /** The last entry sent in this attempt. A heartbeat names it, so that a lost append is noticed. */
     private Position lastSent;
 
     private long sentCommit;
     private long acknowledged;
+    private long copied;
     private long heardAt;
     private int attempt;
     /** Heartbeats for which the oldest append in flight has been the same. */
@@ -112,6 +119,7 @@ final class FollowerPipeline {
         this.storage = state.storage;
         this.host = host;
         this.tuning = tuning;
+        this.windowBytes = tuning.inFlightBytes();
         this.sentIndex = log.lastIndex();
         this.lastSent = log.last();
         this.heardAt = host.nowNanos();
@@ -134,7 +142,7 @@ final class FollowerPipeline {
     }
 
     Progress progress() {
-        return new Progress(member, acknowledged, copying, heardAt);
+        return new Progress(member, acknowledged, copying, copying ? copied : 0, heardAt);
     }
 
     void heard(long now) {
@@ -151,7 +159,7 @@ final class FollowerPipeline {
     }
 
     private boolean hasRoom() {
-        return !copying && !reading && inFlightBytes < tuning.inFlightBytes();
+        return !copying && !reading && inFlightBytes < windowBytes;
     }
 
     /** Whether it takes entries, and has not been sent them all. */
@@ -187,6 +195,7 @@ final class FollowerPipeline {
         while (!inFlight.isEmpty() && inFlight.getFirst().last.index() <= acknowledged) {
             InFlight arrived = inFlight.removeFirst();
             inFlightBytes -= arrived.bytes;
+            windowBytes = Math.min(windowBytes + arrived.bytes, tuning.inFlightBytes());
             relayedAt = arrived.relays.isEmpty() ? relayedAt : now;
             heartbeatsWaited = 0;
         }
@@ -205,8 +214,13 @@ final class FollowerPipeline {
             // both cases.
             acknowledged = Math.min(acknowledged, reply.hint());
         }
+        if (waitNanos(host.nowNanos()) > tuning.silenceNanos()) {
+            // The link may be overfull. If all were sent again at once, it could fail each time before the first append
+            // is whole.
+            windowBytes = Math.min(RESENT_BYTES, tuning.inFlightBytes());
+        }
         if (reply.previousIndex() <= oldest().index()) {
-            onCopying();
+            onCopying(0);
             heartbeat();
         } else {
             restartAfter(Math.max(acknowledged, reply.hint()));
@@ -305,7 +319,9 @@ final class FollowerPipeline {
         }
     }
 
-    void onCopying() {
+    /** @param reached zero if that is not known */
+    void onCopying(long reached) {
+        copied = reached;
         copying = true;
         restartAfter(acknowledged);
     }
@@ -356,7 +372,8 @@ final class FollowerPipeline {
         host.send(member, new Commit(term, sentCommit));
     }
 
-    void sendEntries(int appendBytes, Tutors offered) {
+    void sendEntries(int mostAppendBytes, Tutors offered) {
+        int appendBytes = (int) Math.min(mostAppendBytes, windowBytes);
         Tutors tutors = acknowledged > 0 ? offered : Tutors.NONE;
         while (sentIndex < log.lastIndex() && hasRoom()) {
             // Even a follower that seems too far behind is tried at the oldest entry: it may hold more than we know.

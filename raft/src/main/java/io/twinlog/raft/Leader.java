@@ -127,7 +127,7 @@ final class Leader {
                 // Adopt the follower's commit index. It takes no copy that is older than that, and this leader may be
                 // unable to commit without it.
                 log.commitUpTo(copying.commit());
-                feed.onCopying();
+                feed.onCopying(copying.commit());
             }
         }
     }

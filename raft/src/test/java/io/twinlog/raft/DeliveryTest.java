@@ -53,6 +53,27 @@ class DeliveryTest {
         assertThat(copies(400, link -> link.from().equals(busy.id))).isZero();
     }
 
+    /** An overfull link loses its connection again and again, and with it each append that is not yet whole. */
+    @Test
+    void whatWasLostAfterALongWaitIsSentAgainALittleAtATime() {
+        start(Flow.DIRECT);
+        TestMember follower = followers().getFirst();
+        group.cut(leader, follower);
+        load(100);
+        group.run(500 * MS);
+        group.intakes.put(follower.id, 100L);
+        group.entryBytes.clear();
+
+        group.heal();
+        group.run(250 * MS);
+
+        assertThat(group.entryBytes.get(new TestGroup.Link(leader.id, follower.id)))
+                .isBetween(1L, 4L * ENTRY_BYTES);
+        group.intakes.clear();
+        group.run(500 * MS);
+        expectAllLevel();
+    }
+
     /** Returns that follower, which had passed entries on before. */
     private TestMember loadWithOneBusy(Flow flow) {
         start(flow);

@@ -5,14 +5,16 @@ import io.twinlog.raft.Progress;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Pauses an overloaded log for followers that are falling behind. Callers that queue anyway would otherwise run the quickest
  * majority flat out, until the others had to copy the tables again. The pauses end with the callers' queue, and take at most
  * a third of the time, so a sick follower cannot hold the cluster to its pace. They are longer for the <i>last spare</i>, the
- * quickest follower that the majority does not need. See journal/bugs/a-much-slower-follower-falls-out.md.
+ * quickest follower that the majority does not need, or else a {@link StarvedCopy}. See journal/bugs/a-much-slower-follower-falls-out.md.
  */
 final class FollowerThrottle {
     private static final long NONE = Long.MAX_VALUE;
@@ -28,6 +30,7 @@ final class FollowerThrottle {
     private final Intervals intervals;
     private final Supplier<List<Progress>> followers;
     private final IntSupplier neededFollowers;
+    private final StarvedCopy starvedCopy;
     /** Samples of the commit index. Only the last spare is waited for when it is behind the oldest. */
     private final ArrayDeque<Commit> recent = new ArrayDeque<>();
 
@@ -45,6 +48,7 @@ final class FollowerThrottle {
     FollowerThrottle(Intervals intervals, Supplier<List<Progress>> followers, IntSupplier neededFollowers) {
         this.intervals = intervals;
         this.followers = followers;
+        this.starvedCopy = new StarvedCopy(intervals);
         this.neededFollowers = neededFollowers;
     }
 
@@ -59,7 +63,8 @@ final class FollowerThrottle {
      * @param commitNanos how long a commit takes with no queue
      */
     void onBacklog(long lastIndex, long commitNanos, long now) {
-        long runNanos = 2 * intervals.tolerableQueue() + 2 * commitNanos;
+        // The pause has a limit, so only a short run leaves a copy its share.
+        long runNanos = 2 * intervals.tolerableQueue() + (starvedCopy.isHeldFor() ? 0 : 2 * commitNanos);
         if (drainsThrough != NONE || now - runsFrom < runNanos) {
             return;
         }
@@ -67,7 +72,7 @@ final class FollowerThrottle {
         List<Long> acknowledged = acknowledged(now);
         sparePauses = acknowledged.size() > neededFollowers.getAsInt()
                 ? pausesFor(acknowledged.get(neededFollowers.getAsInt()), now)
-                : 0;
+                : pausesForACopy(lastIndex, now);
         // The links are idle already during the last commit.
         pauseNanos = runNanos / 2 - 3 * commitNanos / 2;
         lastRunNanos = runNanos;
@@ -76,10 +81,32 @@ final class FollowerThrottle {
         }
     }
 
-    /** Of each follower that takes entries, the quickest first. One that is silent or copies gains nothing from a pause. */
+    /** One that is silent gains nothing from a pause. */
+    private Stream<Progress> heardSince(long time) {
+        return followers.get().stream().filter(follower -> follower.heardAtNanos() > time);
+    }
+
+    /** A copy fills its link, so its answers come late. */
+    private Optional<Progress> furthestCopy(long now) {
+        return heardSince(now - intervals.patience())
+                .filter(follower -> follower.copied() > 0)
+                .max(Comparator.comparing(Progress::copied));
+    }
+
+    private double pausesForACopy(long lastIndex, long now) {
+        Progress copy = furthestCopy(now).orElse(null);
+        if (copy == null || recent.isEmpty()) {
+            return 0;
+        }
+        return starvedCopy.isAwaited(copy, lagNanos(copy.copied(), now), canSpareKeepUp(), lastIndex, now)
+                ? MOST_SLOWDOWN
+                : 0;
+    }
+
+    /** Of each follower that takes entries, the quickest first. */
     private List<Long> acknowledged(long now) {
-        return followers.get().stream()
-                .filter(follower -> !follower.copying() && now - follower.heardAtNanos() < 2 * intervals.heartbeat())
+        return heardSince(now - 2 * intervals.heartbeat())
+                .filter(follower -> !follower.copying())
                 .map(Progress::acknowledged)
                 .sorted(Comparator.reverseOrder())
                 .toList();
@@ -117,7 +144,9 @@ final class FollowerThrottle {
             spareIndex = acknowledged(now).stream()
                     .skip(neededFollowers.getAsInt())
                     .findFirst()
+                    .or(() -> furthestCopy(now).map(Progress::copied))
                     .orElse(spareIndex);
+            starvedCopy.forgetIfEnded(followers.get());
             recent.add(new Commit(index, now, spareIndex, pausedNanos));
             recent.removeIf(commit -> now - commit.at > intervals.patience());
         }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PullStream {
     private static final int REPLIES_AHEAD = 32;
+    private static final int FIRST_REPLIES_AHEAD = 2;
     private static final long NO_WORK = Long.MAX_VALUE;
 
     final String asker;
@@ -91,7 +92,7 @@ final class PullStream {
             if (cursor == null
                     || (place.after() >= 0
                             && nextEntry <= tables.applied()
-                            && tables.bytesAfter(place.after()) > batchBytes())) {
+                            && tables.bytesAfter(place.after()) > batchBytes() / 4)) {
                 // A copy's replies are small, so that some are on their way while the joiner applies the others.
                 long mostBytes = cursor == null ? batchBytes() : 2 * batchBytes() / REPLIES_AHEAD;
                 return reply(tables.entriesAfter(place.after(), tables.applied(), mostBytes, stripe), null);
@@ -115,8 +116,9 @@ final class PullStream {
                 : decline(false);
     }
 
+    /** It begins slowly, since the asker may have turned to another source. What was sent in vain would hold that one up. */
     private boolean hasRoom() {
-        return inFlight.size() < REPLIES_AHEAD
+        return inFlight.size() < Math.min(REPLIES_AHEAD, FIRST_REPLIES_AHEAD + taken - first.taken())
                 && inFlight.stream().mapToLong(Long::longValue).sum() < batchBytes();
     }
 

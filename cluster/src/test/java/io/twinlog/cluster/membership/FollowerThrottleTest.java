@@ -17,7 +17,8 @@ class FollowerThrottleTest {
 
     /**
      * An entry commits each millisecond, and two followers are needed for that. One more follower is slow, so it is the last
-     * spare if only two are quick. A follower that is silent, copies or cannot keep up anyway gains nothing from a pause.
+     * spare if only two are quick. A follower that is silent or cannot keep up anyway gains nothing from a pause, and
+     * one that copies needs none until it is far behind.
      */
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -28,7 +29,10 @@ class FollowerThrottleTest {
             2, 9000,  30,   0, false, 64
             2, 9000,  20,   0, false,  0
             2,  400, 100, 400, false,  0
-            2,  400, 100,   0, true,   0
+            2,  300, 100,   0, true,   0
+            2, 2000,  60,   0, true,  64
+            2, 9000,  20,   0, true,   0
+            3, 2000,  60,   0, true,   0
             3,  400, 100,   0, false,  8
             3, 9000, 100,   0, false,  0
             """)
@@ -60,6 +64,11 @@ class FollowerThrottleTest {
     }
 
     private Progress follower(long acknowledged, boolean copying, long silentMillis) {
-        return new Progress(new Member("n2", 2), acknowledged, copying, (nowMillis - silentMillis) * MILLISECOND);
+        return new Progress(
+                new Member("n2", 2),
+                acknowledged,
+                copying,
+                copying ? acknowledged : 0,
+                (nowMillis - silentMillis) * MILLISECOND);
     }
 }

@@ -5,7 +5,6 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Lease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
@@ -154,7 +153,6 @@ class FlowTest {
     }
 
     @Test
-    @KnownBug(journal = "a-slow-spare-cannot-rejoin-under-overload", failsWith = "it has rejoined")
     void aSlowLastSpareRejoinsUnderOverload() {
         start(Links.DEFAULT.withDelivery("direct"), 3);
         SimulatedNode joiner = followers.getLast();
@@ -166,6 +164,22 @@ class FlowTest {
         run(10 * SECOND);
 
         assertThat(joiner.ready()).as("it has rejoined").isTrue();
+    }
+
+    @Test
+    void aCopyThatCannotKeepUpAnywayIsSoonLeftToItself() {
+        start(Links.DEFAULT.withDelivery("direct"), 3);
+        SimulatedNode joiner = followers.getLast();
+        narrow(followers.getFirst(), LOG_BYTES_PER_SECOND * 80 / 100);
+        joiner.host().downlink().set(Condition.narrow(LOG_BYTES_PER_SECOND * 10 / 100));
+        joiner.kill();
+        joiner.start();
+
+        run(30 * SECOND);
+
+        assertThat(committed)
+                .as("two thirds of the 23,900 that the majority can take")
+                .isGreaterThan(16_000);
     }
 
     @Test
