@@ -7,20 +7,24 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A bad block that the opening needs costs a vote that the others need](a-bad-block-that-the-opening-needs-costs-a-vote.md) | Open |
 | [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
 | [A failover under a crowd is slow on starved nodes](z4-a-failover-on-starved-nodes-is-slow.md) | Partly fixed |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Open |
+| [A restart beside an empty disk and lost tables leaves no majority](a-restart-beside-lost-tables-leaves-no-majority.md) | Open |
 | [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Partly fixed |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | A limit |
 | [A stream of large commits can keep a read replica copying](large-entries-outrun-a-replica.md) | A limit |
 | [A wrong disk row was served and copied until somebody ran `verify`](a-wrong-row-is-served-until-it-is-found.md) | Partly fixed |
+| [A zone that loses packets keeps the lead for up to six seconds](a-lossy-zone-keeps-the-lead-for-seconds.md) | Open |
 | [After a planned restart during an outage, a majority waits for every seat](a-restart-in-an-outage-waits-for-every-seat.md) | By design |
 | [Epochs were used again after every machine booted from a snapshot](epochs-after-secret-snapshots.md) | Open |
-| [Links that clients overfill keep no lock manager](overfull-links-keep-no-lock-manager.md) | Open |
+| [Hosts that all stall passed the lead around](stalling-hosts-pass-the-lead-around.md) | Partly fixed |
+| [Links that clients overfill keep no lock manager](overfull-links-keep-no-lock-manager.md) | Partly fixed |
 | [On small machines, faults that come close together make calls late](f1-faults-close-together-make-calls-late.md) | Open |
 | [Two histories that met were mixed, or stopped every node](h10-two-histories-meet.md) | Partly fixed |
+| [The lead stayed in a lossy zone once every other had given it up](the-lead-does-not-return-to-a-mended-zone.md) | Fixed |
 | [`--disk-restored` began no era if the last one was ahead of the clocks](no-era-behind-one-that-is-ahead-of-the-clocks.md) | Fixed |
+| [A bad block that the opening needed cost a vote that the others needed](a-bad-block-that-the-opening-needs-costs-a-vote.md) | Fixed |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
 | [A seat that restarts quickly is compared a minute late](a-short-restart-is-compared-late.md) | Fixed |
 | [A bad block with the last rows kept the tables from opening](opening-the-tables-reads-their-last-row.md) | Fixed |
@@ -297,7 +301,6 @@ A bug that touches several parts stands under one of them.
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Large rows on a slow disk commit after short timeouts](wide-commits-outlast-short-timeouts.md) | Open |
 | [Memory calls wait behind their client's writes to a hung disk](memory-calls-wait-behind-a-hung-disks-backlog.md) | Partly fixed |
-| [Under overload, a slow node cannot rejoin](a-slow-spare-cannot-rejoin-under-overload.md) | Open |
 | [A client's backlog outlasted the overload](w6-a-backlog-outlasts-the-overload.md) | Fixed |
 | [A client's few cold reads were refused for another's flood](a-cold-read-is-refused-for-anothers-flood.md) | Fixed |
 | [A count with a long filter froze two lock managers](a-long-filter-freezes-the-cluster.md) | Fixed |
@@ -351,6 +354,7 @@ A bug that touches several parts stands under one of them.
 | [The locks that runs needed filled the heap](n5-needed-locks-fill-the-heap.md) | Fixed |
 | [Transactions that waited to begin had no limit](waiting-transactions-have-no-limit.md) | Fixed |
 | [Under overload, a much slower follower fell out](a-much-slower-follower-falls-out.md) | Fixed |
+| [Under overload, a slow node could not rejoin](a-slow-spare-cannot-rejoin-under-overload.md) | Fixed |
 | [Under overload, followers fell behind and many calls were refused](f7-overload-pushes-followers-out.md) | Fixed |
 | [Under overload, nodes spent their time on refusing reads](refusing-reads-takes-a-nodes-time.md) | Fixed |
 | [Watchers across a migration filled the heap](former-definitions-fill-the-heap.md) | Fixed |

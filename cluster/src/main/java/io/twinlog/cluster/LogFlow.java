@@ -1,9 +1,15 @@
 package io.twinlog.cluster;
 
-/** What the links ask of whoever proposes to the memory log. */
+/** What the links ask of whoever proposes to a log. */
 public interface LogFlow {
     /** How much more may be proposed without queuing for the links. It may be negative. */
     long roomBytes();
+
+    /** How much may be uncommitted in all. */
+    long windowBytes();
+
+    /** Whether a commit is taking long, or lately did with little on its way. For the memory log, that is the links' doing. */
+    boolean isClogged();
 
     /** Until this time there is no room, whatever commits. */
     long resumesAt();

@@ -46,6 +46,9 @@ public interface Logs {
     /** When and how much to propose to the memory log. Only under {@link #leadership}. */
     LogFlow flow();
 
+    /** The same for the disk log. It cannot tell slow links from slow disks. */
+    LogFlow diskFlow();
+
     /** An applied entry of the memory log, if the window still has it. */
     byte @Nullable [] memoryEntry(long index);
 

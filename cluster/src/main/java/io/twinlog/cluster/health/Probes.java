@@ -151,9 +151,16 @@ public final class Probes {
         List<Peer> present = peers.present();
         context.timeouts.learn(present);
         for (Peer peer : present) {
-            peer.path.onSent(now);
-            context.send(peer.seat, Lane.CONTROL, probe);
-            if (large) {
+            // Such a round trip says enough, and its cause may be a narrow link, of which probes would take almost
+            // half.
+            boolean clogged = peer.path.link.roundTrip() > intervals.longestQueue();
+            if (!clogged || now - peer.path.sentAt() >= intervals.longestQueue()) {
+                peer.path.onSent(now);
+                context.send(peer.seat, Lane.CONTROL, probe);
+            }
+            if (clogged) {
+                peer.path.owesLargeAnswer = false;
+            } else if (large) {
                 sendLarge(peer, now);
             }
         }

@@ -244,12 +244,12 @@ public final class SlowLeaderDetector {
     /** A full link looks sick, and an idle one healthy. So the followers are made to send what this leader does. */
     private void tryLinks(FlowControl flow, long now) {
         // While entries go directly and do not queue, a successor could get by with one copy of each.
-        int copies = flow.isQueued() || flow.flow().rotating() ? 1 : followers.size();
+        int copies = flow.isQueued() || flow.isClogged() || flow.flow().rotating() ? 1 : followers.size();
         double sent = sentPerSecond.usual(now - SLICES * intervals.slice(), Long.MAX_VALUE) / 1e9 / copies;
         long trialNanos = intervals.silence() / 2;
         int bytes = (int) Math.min(LinkTrial.MOST_BYTES - BURST_BYTES, sent * trialNanos);
-        if (bytes < LEAST_TRIAL_BYTES && context.timeouts.lateness() > intervals.patience()) {
-            // Answers take longer than a leader may be silent, so even this little may have filled the link.
+        if (bytes < LEAST_TRIAL_BYTES && (flow.isClogged() || context.timeouts.lateness() > intervals.patience())) {
+            // Answers take so long that even this little may have filled the link.
             bytes = LEAST_TRIAL_BYTES;
             sent = bytes / (double) trialNanos;
         }
@@ -337,7 +337,13 @@ public final class SlowLeaderDetector {
                 && slices.size() >= LEAST_STALLS
                 && slices.contains(0L)
                 && slices.stream().distinct().count() >= SLICES;
-        return lasting ? stallsPerThousand(now) : 0;
+        return lasting && !isUsualHere(stallsPerThousand(now), now) ? stallsPerThousand(now) : 0;
+    }
+
+    /** Where all hosts stall, the leader's worst spell is held against the followers' worst, and not against their present one. */
+    private boolean isUsualHere(long stallsPerThousand, long now) {
+        long worst = median(followers.stream().map(peer -> (long) peer.path.worstStallsPerThousand(now)), 1);
+        return stallsPerThousand <= CONTRAST * worst && zones.doAllHostsStall(followers, now);
     }
 
     private long lossCountsSince(long now) {
@@ -372,8 +378,7 @@ public final class SlowLeaderDetector {
     private boolean isBetter(Peer peer, Symptom found) {
         HealthReport health = peer.path.health();
         return health != null
-                && !peer.wasSick()
-                && (beyondReach.isEmpty() || beyondReach.contains(peer))
+                && (beyondReach.isEmpty() ? !peer.wasSick() : beyondReach.contains(peer) && !peer.wasJustSick())
                 && peer.path.triedBytesPerNano >= 2 * neededBytesPerNano
                 && CONTRAST * found.measure.applyAsLong(health) < found.measure.applyAsLong(own)
                 && Stream.of(Symptom.values())

@@ -44,10 +44,43 @@ final class ZoneDelays {
                 .filter(peer -> !context.racks.isNear(peer.seat))
                 .toList();
         int spare = spareOf(followers);
-        if (beyond.size() > spare && delayCallers(watched(beyond, since), now)) {
+        if (stalled.size() <= spare || doAllHostsStall(followers, now)) {
+            return List.of();
+        } else if (beyond.size() > spare && delayCallers(watched(beyond, since), now)) {
             return beyond;
         }
-        return stalled.size() > spare && delayCommits(stalled, spare, since, now) ? stalled : List.of();
+        return delayCommits(stalled, spare, since, now) ? stalled : List.of();
+    }
+
+    /**
+     * Whether nearly every follower had stalls of its own before the present trouble, and the followers saw such among themselves.
+     * Then a few seconds in which only the leader has them are chance, and a successor would soon have its turn.
+     */
+    boolean doAllHostsStall(List<Peer> followers, long now) {
+        long steady = followers.stream()
+                .filter(peer -> peer.path.worstStallsPerThousand(now) < 1 || !hadStallsOfItsOwn(peer, followers, now))
+                .count();
+        return steady <= followers.size() / 4;
+    }
+
+    private boolean hadStallsOfItsOwn(Peer peer, List<Peer> followers, long now) {
+        long until = now - SlowLeaderDetector.SLICES * intervals.slice();
+        return peer.path
+                .stallsSince(until - 2 * intervals.probation())
+                .filter(stall -> stall.endedAt() < until && stall.nanos() >= intervals.heartbeat() / 2)
+                .filter(stall -> !isOnMostLinks(stall, followers))
+                .skip(1)
+                .findAny()
+                .isPresent();
+    }
+
+    private static boolean isOnMostLinks(Stall stall, List<Peer> followers) {
+        long links = followers.stream()
+                .filter(peer -> peer.path
+                        .stallsSince(stall.endedAt() - stall.nanos())
+                        .anyMatch(other -> other.endedAt() - other.nanos() < stall.endedAt()))
+                .count();
+        return 2 * links > followers.size();
     }
 
     /** The callers in other zones have one connection each, so every stall on the way there stands for late calls. */

@@ -37,6 +37,10 @@ public final class ClusterContext {
     public final FreezeDetector freezes;
     public final Racks racks;
     public final BusySeats busySeats = new BusySeats();
+
+    /** When either log last had more than a little on its way. They share this node's link. */
+    long linkLoadedAt = Peer.NEVER;
+
     public final FeatureLevels levels = new FeatureLevels(this);
     /** This process: the seat's voter in the memory log. */
     public final Member process;

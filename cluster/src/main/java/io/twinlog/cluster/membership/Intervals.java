@@ -42,6 +42,11 @@ public record Intervals(long silence) {
         return silence / 50;
     }
 
+    /** A link that holds a message for longer than this is clogged, or very long. */
+    public long longestQueue() {
+        return silence / 2;
+    }
+
     /** A round trip or a wake-up that takes this long may be a sign of a sick machine. */
     public long sluggish() {
         return silence / 40;

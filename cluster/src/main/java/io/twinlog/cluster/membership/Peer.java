@@ -207,6 +207,11 @@ public final class Peer {
         return context.now() - sickAt < context.intervals.quarantine();
     }
 
+    /** For a trouble of its zone, which is over sooner than a machine's. */
+    public boolean wasJustSick() {
+        return context.now() - sickAt < context.intervals.probation();
+    }
+
     public void noteFaltering() {
         falteredAt = context.now();
     }

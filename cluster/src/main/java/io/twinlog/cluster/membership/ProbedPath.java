@@ -18,6 +18,8 @@ public final class ProbedPath {
     /** How long a loop's absence makes stalls of about its length doubtful. */
     private static final long AWAY_HALF_LIFE = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long REPORT_HALF_LIFE = TimeUnit.SECONDS.toNanos(30);
+
     /** @param watched whether both ends were watching their loops, so that it is known to be the link's */
     public record Stall(long nanos, long endedAt, boolean watched) {}
 
@@ -39,9 +41,11 @@ public final class ProbedPath {
     public boolean owesLargeAnswer;
 
     private @Nullable HealthReport health;
+    private long sentAt = Peer.NEVER;
     private long repliedAt = Peer.NEVER;
     private long lastAnswered = Peer.NEVER;
     private long lastAwayNanos;
+    private double reportedStalls;
     private long untimedAt = Peer.NEVER;
 
     /** The longest that a loop at either end has lately been away, as of the last reply. */
@@ -52,6 +56,12 @@ public final class ProbedPath {
             unanswered.pollFirstEntry();
         }
         unanswered.put(now, 0L);
+        sentAt = now;
+    }
+
+    /** When the last probe was sent. */
+    public long sentAt() {
+        return sentAt;
     }
 
     public void onLoopAway(long nanos) {
@@ -78,10 +88,12 @@ public final class ProbedPath {
         untimedAt = timed ? untimedAt : now;
         noteAnswer(reply.sentAt(), ownAway + reply.awayNanos(), now);
         if (timed) {
-            settled.forEach((sentAt, away) -> roundTrips.add(now, now - sentAt - away - awayNanos - reply.awayNanos()));
+            settled.forEach((at, away) -> roundTrips.add(now, now - at - away - awayNanos - reply.awayNanos()));
         }
         settled.clear();
         health = reply.health();
+        reportedStalls =
+                Math.max(worstStallsPerThousand(now), health == null ? 0 : (double) health.stallsPerThousand());
         repliedAt = now;
         lastAnswered = reply.sentAt();
         lastAwayNanos = reply.awayNanos();
@@ -89,11 +101,11 @@ public final class ProbedPath {
     }
 
     /** A host that holds up a loop holds up the threads which carry its messages too, and nothing times those. */
-    private void noteAnswer(long sentAt, long awayNanos, long now) {
+    private void noteAnswer(long askedAt, long awayNanos, long now) {
         double fading = StrictMath.pow(0.5, (now - repliedAt) / (double) AWAY_HALF_LIFE);
         longestAway = Math.max(awayNanos, (long) (longestAway * fading));
         long lastEnd = link.stallEndedAt();
-        link.onAnswer(sentAt, now - sentAt - awayNanos, now);
+        link.onAnswer(askedAt, now - askedAt - awayNanos, now);
         if (link.stallEndedAt() > lastEnd && link.lastStallNanos() > 2 * longestAway) {
             if (stalls.size() == MOST_STALLS) {
                 stalls.removeFirst();
@@ -120,6 +132,11 @@ public final class ProbedPath {
     /** What the peer last said of itself; null if it had too little to go by. */
     public @Nullable HealthReport health() {
         return health;
+    }
+
+    /** The most stalls that the peer has lately reported among its links to the other followers. */
+    public double worstStallsPerThousand(long now) {
+        return reportedStalls * StrictMath.pow(0.5, (now - repliedAt) / (double) REPORT_HALF_LIFE);
     }
 
     public long repliedAt() {

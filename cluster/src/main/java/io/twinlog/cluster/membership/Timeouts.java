@@ -36,6 +36,7 @@ public final class Timeouts {
     private long lateness;
     private long silence;
     private long silenceSetAt;
+    private long cloggedAt = Peer.NEVER;
 
     Timeouts(ClusterContext context) {
         this.context = context;
@@ -59,6 +60,11 @@ public final class Timeouts {
         return lateness;
     }
 
+    /** Whether a leader's link, or this node's own, has lately held messages for long. */
+    boolean sawALongQueue() {
+        return context.now() - cloggedAt < 4 * intervals.patience();
+    }
+
     /** How long an answer from the seat may take: its round trip, and its recent stalls. */
     long tailOf(String seat) {
         return tails.getOrDefault(seat, 0L);
@@ -70,6 +76,7 @@ public final class Timeouts {
         tails.clear();
         present.forEach(peer -> tails.put(peer.seat, peer.path.link.tailNanos(now)));
         roundTrip = Math.min(toMajority(present, LinkHealth::roundTrip), 2 * intervals.patience());
+        cloggedAt = roundTrip > intervals.longestQueue() ? now : cloggedAt;
         // A queue on this node's own link holds up all answers, and those that have lost a packet say nothing of it.
         long newlyLate = present.stream()
                 .map(peer -> peer.path.link)
@@ -99,6 +106,7 @@ public final class Timeouts {
     public void onProbe(String from, long sentAt) {
         if (from.equals(diskLeader)) {
             leadersQueue.onArrival(from, sentAt, context.now());
+            cloggedAt = leadersQueue.nanosOf(from) > intervals.longestQueue() ? context.now() : cloggedAt;
             setSilence(context.now());
         }
     }

@@ -307,6 +307,11 @@ public final class Cluster implements Logs, PeerNetwork.Listener, Store.Listener
         return Objects.requireNonNull(leading().members.memoryGroup()).control();
     }
 
+    @Override
+    public LogFlow diskFlow() {
+        return Objects.requireNonNull(leading().members.diskGroup()).control();
+    }
+
     /** The index of the last memory entry appended here, Raft's own included. */
     public long lastMemoryIndex() {
         RaftGroup group = memoryGroup();

@@ -159,6 +159,7 @@ final class LeadershipTransfer {
                         && votes(memory, peer.process()).isPresent())
                 .max(Comparator.comparing((Peer peer) -> peer.standing().diskQuick())
                         .thenComparing(peer -> !peer.isOnProbation())
+                        .thenComparing(peer -> !peer.wasSick())
                         // Only a slow link makes it matter who has the most. Otherwise an heir is best, being warm.
                         .thenComparing(peer -> memory.control().isQueued() ? acknowledged(memory, peer.process()) : 0)
                         .thenComparing(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -298,6 +299,35 @@ class SickMachineTest {
             run(100 * MILLISECOND);
         }
         assertThat(leaders).hasSize(1);
+    }
+
+    /** Each host holds its packets for 150 ms about every 8 s, while its node's loop runs on. A new leader knows little at first. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 9})
+    void theLeadSoonSettlesOnHostsThatAllStallNowAndThen(int seats) {
+        start(seats, Sickness.DELAY);
+        SplittableRandom random = new SplittableRandom(seed);
+        runOnStallingHosts(random, 60 * SECOND);
+        int settled = leaders.size();
+
+        runOnStallingHosts(random, 120 * SECOND);
+
+        assertThat(leaders).hasSize(settled);
+    }
+
+    private void runOnStallingHosts(SplittableRandom random, long duration) {
+        long stall = 150 * MILLISECOND;
+        for (long elapsed = 0; elapsed < duration; elapsed += stall) {
+            List<SimulatedNode> held = cluster.nodes().stream()
+                    .filter(_ -> random.nextLong(8 * SECOND) < stall)
+                    .toList();
+            for (long left = stall; left > 0; ) {
+                left -= BETWEEN_CALLS;
+                Condition condition = Condition.delayed(left);
+                held.forEach(node -> node.host().uplink().set(condition));
+                run(BETWEEN_CALLS);
+            }
+        }
     }
 
     /** The nodes run for a fifth of each period, as under a processor quota. */

@@ -61,6 +61,8 @@ public final class AdmissionQueue {
     private long passageNanos;
 
     private boolean open = true;
+    private int admittedPasses;
+    private long mostPasses = Long.MAX_VALUE;
 
     /** @param capacity in any unit of weight. What is heavier than that passes alone. */
     public AdmissionQueue(Clock clock, long capacity) {
@@ -93,10 +95,20 @@ public final class AdmissionQueue {
         }
     }
 
+    /** For a stage that can take only so many calls for now, however light they are. */
+    public synchronized void setMostPasses(long passes) {
+        boolean more = passes > mostPasses;
+        mostPasses = passes;
+        if (more) {
+            advance(clock.nowNanos());
+        }
+    }
+
     private boolean hasRoomFor(Pass pass) {
         long held = pass.caller.use().admittedWeight;
         int quotas = pass.caller.shares * (pass.urgent ? QUOTAS_IF_URGENT : 1);
         return open
+                && admittedPasses < mostPasses
                 && (admittedWeight == 0 || admittedWeight + pass.weight <= capacity)
                 && held + pass.weight <= quotas * Math.max(quota.weight(), pass.weight);
     }
@@ -250,6 +262,7 @@ public final class AdmissionQueue {
         private void admit(long nowNanos) {
             front = Math.max(front, place);
             caller.addUse(0, weight);
+            admittedPasses++;
             admittedNanos = nowNanos;
             state = State.ADMITTED;
         }
@@ -284,6 +297,7 @@ public final class AdmissionQueue {
             synchronized (AdmissionQueue.this) {
                 if (state == State.ADMITTED) {
                     caller.addUse(0, -weight);
+                    admittedPasses--;
                     if (timed) {
                         quota.onPassed(weight, now - admittedNanos);
                         passageNanos += (now - admittedNanos - passageNanos) / PASSAGES_AVERAGED;

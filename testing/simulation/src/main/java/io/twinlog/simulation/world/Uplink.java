@@ -27,13 +27,14 @@ public final class Uplink {
     }
 
     private static final int PACKET_BYTES = 1500;
-    private static final long LONGEST_QUEUE = 50 * Time.MILLISECOND;
+    private static final long USUAL_QUEUE = 50 * Time.MILLISECOND;
     private static final long QUICKEST_RESEND = 40 * Time.MILLISECOND;
     private static final long SLOWEST_RESEND = 200 * Time.MILLISECOND;
 
     private final World world;
     private final Dice dice;
     private Condition condition = Condition.PERFECT;
+    private long longestQueue = USUAL_QUEUE;
     private long busyUntil;
     private long carriedBytes;
     private boolean dropsFullPackets;
@@ -46,6 +47,11 @@ public final class Uplink {
     public void set(Condition newCondition) {
         condition = newCondition;
         busyUntil = 0;
+    }
+
+    /** How long a single packet may wait behind others. */
+    public void setLongestQueue(long nanos) {
+        longestQueue = nanos;
     }
 
     /** From now on only small messages between nodes pass, as when two ends disagree on the size of a packet. */
@@ -61,6 +67,11 @@ public final class Uplink {
         return carriedBytes;
     }
 
+    /** How long it needs for all that it has been given. A real link would drop what it cannot queue. */
+    public long queuedNanos() {
+        return Math.max(0, busyUntil - world.now());
+    }
+
     /** Takes a message, and returns how much later it arrives than over a perfect link. All connections share one queue,
      * but a large transfer keeps most of itself in its own socket, so a single packet waits only so long. */
     long carry(long bytes) {
@@ -69,7 +80,7 @@ public final class Uplink {
         busyUntil = Math.max(busyUntil, world.now() - burst) + bytes * Time.SECOND / condition.bytesPerSecond();
         boolean lost = condition.loss() > 0 && dice.chance(condition.loss());
         long wait = Math.max(0, busyUntil - world.now());
-        return (bytes > PACKET_BYTES ? wait : Math.min(wait, LONGEST_QUEUE))
+        return (bytes > PACKET_BYTES ? wait : Math.min(wait, longestQueue))
                 + condition.delay()
                 + (lost ? dice.between(QUICKEST_RESEND, SLOWEST_RESEND) : 0);
     }

@@ -33,7 +33,7 @@ class FalteringZoneTest {
     private static final Stalls APART = new Stalls(200 * MILLISECOND, SECOND, Direction.BOTH, 1, true);
 
     private final Zones zones = new Zones(3, 3 * MILLISECOND, 100 * MICROSECOND);
-    private final SimulatedCluster cluster = SimulatedCluster.startInZones(Long.getLong("seed", 1), 9, zones);
+    private SimulatedCluster cluster = SimulatedCluster.startInZones(Long.getLong("seed", 1), 9, zones);
 
     @AfterEach
     void stop() {
@@ -84,6 +84,38 @@ class FalteringZoneTest {
         assertQuickAfter(5 * SECOND, sick, stalls);
 
         assertThat(cluster.awaitLeader().host().zone()).isNotEqualTo(sick);
+    }
+
+    @Test
+    void theLeadGoesBackToAZoneThatItLeftAndThatHasLongBeenWell() {
+        cluster.close();
+        cluster = SimulatedCluster.startInZones(1, 3, zones);
+        List<Twinlog> clients = clientsOutside(0);
+        for (int spell = 1; spell <= 3; spell++) {
+            int sick = cluster.awaitLeader().host().zone();
+            zones.falter(
+                    sick,
+                    new Stalls(100 * MILLISECOND, 300 * MILLISECOND, Direction.BOTH, spell, true),
+                    cluster.world().now());
+            var _ = slowestOver(clients, 6 * SECOND);
+
+            assertThat(cluster.awaitLeader().host().zone())
+                    .as("after spell " + spell)
+                    .isNotEqualTo(sick);
+            zones.recover(sick);
+            var _ = slowestOver(clients.subList(0, 1), 35 * SECOND);
+        }
+    }
+
+    /** Three nodes have two links out of the zone, where nine have six, so rare stalls take longer to add up. */
+    @Test
+    @KnownBug(journal = "a-lossy-zone-keeps-the-lead-for-seconds", failsWith = "the slowest call's milliseconds")
+    void onThreeNodesTheyAreQuickAgainAfterTwoSecondsToo() {
+        cluster.close();
+        cluster = SimulatedCluster.startInZones(1, 3, zones);
+        Stalls rare = new Stalls(300 * MILLISECOND, 3 * SECOND, Direction.BOTH, 1, true);
+
+        assertQuickAfterTwoSeconds(cluster.awaitLeader().host().zone(), rare);
     }
 
     @Test

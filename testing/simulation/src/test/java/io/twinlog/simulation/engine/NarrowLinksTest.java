@@ -4,17 +4,23 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Columns;
+import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.Lane;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Uplink.Condition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NarrowLinksTest extends EngineScenario {
@@ -90,6 +96,56 @@ class NarrowLinksTest extends EngineScenario {
 
         await(commit);
         assertThat(leader.node().cluster().leadership()).isEqualTo(tenure);
+    }
+
+    /** The load needs six times what the lock manager can send. A shaped link holds about a second's worth, and drops the rest. */
+    @ParameterizedTest
+    @CsvSource({"in_memory, in_memory", "in_memory, on_disk", "on_disk, on_disk"})
+    void bothLogsTogetherKeepTheQueueOfAnOverfullLinkShort(String oneTable, String otherTable) {
+        restartWith(5, FeatureLevel.HIGHEST);
+        for (int call = 0; call < 100; call++) {
+            var _ = increment(db, "a", MEMORY);
+            cluster.runFor(20 * MILLISECOND);
+        }
+        Condition shaped = new Condition(0, 0, BYTES_OF_A_MEGABIT, 128 << 10);
+        cluster.nodes().forEach(node -> node.host().uplink().set(shaped));
+        cluster.nodes().forEach(node -> node.host().uplink().setLongestQueue(SECOND));
+        List<CompletableFuture<Result>> calls = new ArrayList<>();
+        long longestQueue = 0;
+
+        for (int call = 0; call < 6000; call++) {
+            String table = call % 2 == 0 ? oneTable : otherTable;
+            Columns row = id(numbered(call)).and("data", new byte[1000]);
+            calls.add(db.runAsync(steps(steps -> steps.put(table, row).quiet())));
+            cluster.runFor(5 * MILLISECOND);
+            for (SimulatedNode node : cluster.nodes()) {
+                longestQueue = call < 3000
+                        ? 0
+                        : Math.max(longestQueue, node.host().uplink().queuedNanos());
+            }
+        }
+
+        assertThat(longestQueue / MILLISECOND).as("the queue after 15 s").isLessThan(1500);
+        assertThat(calls)
+                .filteredOn(call -> call.isDone() && !call.isCompletedExceptionally())
+                .hasSizeGreaterThan(200);
+    }
+
+    /** Its slow commits look like those of a narrow link at first. */
+    @ParameterizedTest
+    @ValueSource(strings = {MEMORY, DISK})
+    void aLongWideLinkStillCarriesAllCalls(String table) {
+        cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(150 * MILLISECOND)));
+        cluster.runFor(5 * SECOND);
+        List<CompletableFuture<Result>> calls = new ArrayList<>();
+
+        for (int call = 0; call < 20_000; call++) {
+            Columns row = id(numbered(call));
+            calls.add(db.runAsync(steps(steps -> steps.put(table, row).quiet())));
+            cluster.runFor(MILLISECOND);
+        }
+
+        assertThat(calls.subList(0, 17_000)).allMatch(call -> call.state() == Future.State.SUCCESS);
     }
 
     @Test
