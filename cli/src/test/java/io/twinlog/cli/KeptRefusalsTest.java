@@ -7,6 +7,7 @@ import io.twinlog.cli.operate.Fixtures;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.LocalCluster;
+import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.node.watches.AuditReads;
@@ -32,12 +33,14 @@ class KeptRefusalsTest {
                         .tokenFile(folder.resolve("root.token"))
                         .timeout(PATIENCE)
                         .connect()) {
-            Http http = new Http(cluster.httpAddresses().getFirst(), "authorization", "Bearer wrong");
+            // The lock manager's own log would keep the note too.
+            NodeSpec witness = cluster.node(cluster.awaitLockManager().equals("n1") ? "n2" : "n1");
+            Http http = new Http(witness.http(), "authorization", "Bearer wrong");
             assertThat(Waiting.until(() -> http.get("/v1/tables").status() == 401, PATIENCE))
                     .isTrue();
-            cluster.kill("n2", "n3");
+            cluster.kill(witness.name().equals("n1") ? "n2" : "n1", "n3");
 
-            try (Twinlog stranger = Twinlog.options(cluster.node("n1").seat())
+            try (Twinlog stranger = Twinlog.options(witness.seat())
                     .token("wrong")
                     .timeout(PATIENCE)
                     .connect()) {
@@ -45,7 +48,7 @@ class KeptRefusalsTest {
                                 .code())
                         .isEqualTo(ErrorCode.UNAUTHENTICATED);
             }
-            cluster.kill("n1");
+            cluster.kill(witness.name());
             cluster.start();
             cluster.awaitReady();
 

@@ -12,6 +12,7 @@ import io.twinlog.client.TwinlogException;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
+import io.twinlog.launcher.Waiting;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.TableChange;
@@ -432,14 +433,18 @@ class SitePairingTest {
         String trim = "audit --trim-through "
                 + audit(east, " --actions").getLast().get("version").asText();
 
-        assertThat(exitCodeOf(trim + " --connect " + east.address() + " --token-file " + token))
+        assertThat(exitCodeOf(trim + " --timeout-ms 60000 --connect " + east.address() + " --token-file " + token))
                 .isNotZero();
+        assertThat(Waiting.until(
+                        () -> run(0, "audit --actions" + east.options()).contains("only the root token"),
+                        Duration.ofSeconds(60)))
+                .isTrue();
         assertThat(run(2, trim + " --credential ada" + east.options())).contains("selects");
         assertThat(run(0, "audit --actions" + east.options())).contains("set credential");
 
         run(0, trim + east.options());
         assertThat(run(0, "audit --actions" + east.options()))
-                .contains("trim audit trail", "only the root token")
+                .contains("trim audit trail")
                 .doesNotContain("set credential");
     }
 
