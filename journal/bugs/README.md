@@ -295,8 +295,9 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
-| [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Partly fixed |
-| [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Open |
+| [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Fixed |
+| [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Partly fixed |
+| [One allocation ended a node whose counts were full](one-allocation-ends-a-full-node.md) | Partly fixed |
 | [Busy workers starved the publishing of disk commits](busy-workers-starve-publishing.md) | Partly fixed |
 | [In a storm of transactions, refusals come after their deadlines](f7-a-storm-of-transactions-ends-late.md) | Open |
 | [Large rows on a slow disk commit after short timeouts](wide-commits-outlast-short-timeouts.md) | Open |
@@ -318,7 +319,7 @@ A bug that touches several parts stands under one of them.
 | [After a reset, a crowd's short calls ended with unknown outcomes](short-calls-are-shed-only-in-their-turn.md) | Fixed |
 | [An embedded node's warm-up ran on after `kill()`](a-killed-nodes-warm-up-runs-on.md) | Fixed |
 | [An overload of cold reads falls short of their peak](cold-reads-fall-short-of-their-peak.md) | Fixed |
-| [Calls stayed slow for seconds after an overload](a-backlog-outlasts-its-overload.md) | Fixed |
+| [Calls stayed slow for seconds after an overload](a-backlog-outlasts-its-overload.md) | Partly fixed |
 | [Calls that were sent again stalled under a cap on their rate](resent-calls-stall-under-a-rate.md) | Fixed |
 | [Checks against long range locks froze the lock manager](n-long-range-locks-freeze-a-node.md) | Fixed |
 | [Each failover gave a credential more room for its keys](a-failover-gives-more-room-for-keys.md) | Fixed |
@@ -404,7 +405,7 @@ A bug that touches several parts stands under one of them.
 | [A watch was told of a drop that never was](a-watch-is-told-of-a-drop-that-never-was.md) | Fixed |
 | [A watch with a prefix missed that its table was dropped](a-prefix-watch-misses-its-drop.md) | Fixed |
 | [A watch's old changes got the later names of their columns](s9-old-changes-get-later-names.md) | Fixed |
-| [After a reset, a chain's writers and its watcher had versions that did not compare](a-moved-chain-and-its-watcher-disagree.md) | Fixed |
+| [After a reset, a chain's writers and its watcher had versions that did not compare](a-moved-chain-and-its-watcher-disagree.md) | Partly fixed |
 | [An exception stalled a watch that was filling a gap](an-exception-stalls-a-gaps-filling.md) | Fixed |
 | [An HTTP watch said `progress` in the middle of a backlog](progress-comes-in-a-backlog.md) | Fixed |
 | [An HTTP watch with a prefix got 404 when it resumed after a drop](s8-a-prefix-is-read-by-the-present-schema.md) | Fixed |
@@ -416,6 +417,7 @@ A bug that touches several parts stands under one of them.
 | [Refusals of an old token ended watches at the next failover](j7-old-refusals-end-watches.md) | Fixed |
 | [The new kinds of watch broke promises that plain ones kept](new-kinds-of-watch-break-old-promises.md) | Fixed |
 | [Watchers of several memory tables filled the heap](watches-of-several-tables-fill-the-heap.md) | Fixed |
+| [A watch of several tables kept room for an idle one](a-watch-keeps-room-for-an-idle-table.md) | Fixed |
 | [Watches and planned stops failed behind a proxy](proxies-and-balancers.md) | Fixed |
 | [Watches that moved never caught up, and idle ones were costly](w2-watches-never-catch-up.md) | Fixed |
 | [One commit under nested watches froze every node](nested-watches-freeze-a-node.md) | Fixed |

@@ -7,6 +7,9 @@
 **Fix.** `LoadShedder` goes by the time in the queue, and the forecast from the rate of answers is gone. A queue is too long once it has grown for three seconds and its first call has waited for a twentieth of its timeout. A fifth was tried first: a client that had a worker to itself was only slightly overloaded, and kept 1.8 s of backlog.
 Growth means a sixteenth more calls than answers, so callers that wait for their answers never cause it, however many they are.
 
-**Cost.** A program that makes calls faster than the cluster runs them, for over three seconds and with no limit on how many are open, gets refusals sooner. A slighter or shorter overload still leaves a backlog, which is served whole.
+**Cost.** A program that makes calls faster than the cluster runs them, for over three seconds and with no limit on how many are open, gets refusals sooner.
 
 **Test.** `CollapseTest.allIsNormalASecondAfterAnOverloadOfTwiceThePeak`.
+
+**What is left.** A slighter or shorter overload still leaves a backlog, which is served whole. The client cannot tell it from a burst or a short stall, whose calls would all succeed in time, and refusing those was a bug too. Serving the newest first would reorder a client's writes.
+`CollapseTest.soItIsAfterAShortOne` is expected to fail.

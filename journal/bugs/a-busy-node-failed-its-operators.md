@@ -11,3 +11,8 @@
 **Cost.** A promotion that is refused says so after 10 s over HTTP.
 
 **Test.** `OperatorRoutesTest`, `OddSwitchesTest` and `StandbyTest`.
+
+## The status and the metrics
+
+A longer wait only moves the limit, and Prometheus gives up after 10 s. The node now takes a status every 5 s. If the loop is 3 s late with a new one, `OwnStatus` gives the last, which says its age and is not ready.
+That costs the loop one status in 5 s. `BusyNodeTest` blocks the loop, and failed without this. `HttpLimitsTest`, `DivergenceTest` and `ContinuousBackupTest` again need an answer to their first request. `twinlog status` uses the binary protocol, and still waits for the loop.

@@ -24,3 +24,5 @@ A token must lie between two positions that only the memory log knew, so no rule
 | **Hold the watch, and end the wait with a `Gap`** | Chosen. One rule serves both kinds of table, and the watcher of a memory table must expect gaps anyway |
 
 The second is counted by the node, so a client that asks the other nodes gets the same answer at once. It runs only while the node proves itself current, and begins again with each lock manager, so a failover brings no gap.
+
+That gap is an open bug, since the nodes have every change. `ChainedCommitsTest.aWatchOfAMemoryTableWouldNeedNoGapOnHungDisks` is expected to fail.

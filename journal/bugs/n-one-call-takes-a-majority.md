@@ -13,4 +13,4 @@
 - **Not solved, or tried in vain:**
   - The first form also held calls back after a planned stop, since the old node is gone before a spare one can be seen. A lead that was handed over now begins no probation.
   - [Reads and interactive transactions](a-lost-read-runs-unguarded.md) got the third guard later. Holding back every large call would stop exports and listings whenever a node is down.
-  - One allocation of more than is free, between two readings, still ends a node.
+  - One allocation of more than is free, between two readings, [still ended a node](one-allocation-ends-a-full-node.md).

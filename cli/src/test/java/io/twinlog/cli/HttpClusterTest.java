@@ -18,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -255,7 +254,7 @@ class HttpClusterTest {
         Twinlog own = Twinlog.options(cluster.seatAddresses()).connect();
         ByteArrayOutputStream written = new ByteArrayOutputStream();
         try (WatchLines lines =
-                WatchLines.open(own, "watched", null, null).join().servedBy(() -> true, () -> true)) {
+                WatchLines.open(own, "watched", null, null).join().servedBy(() -> true)) {
             own.close();
             while (lines.writeNext(written)) {}
         }
@@ -265,19 +264,17 @@ class HttpClusterTest {
     }
 
     @Test
-    void aWatchThatFindsEveryNodeSlowEndsOnlyOnceItsOwnIsOutOfTouch() throws IOException, InterruptedException {
+    void aWatchThatNoNodeServesEndsAfterFiveSecondsOfSearch() throws IOException, InterruptedException {
         http.send("PUT", "/v1/tables/slow", TABLE.formatted("int64")).ok();
-        AtomicBoolean isInTouch = new AtomicBoolean(true);
         ByteArrayOutputStream written = new ByteArrayOutputStream();
         try (Twinlog own = cluster.client().timeout(Duration.ofMinutes(1)).connect();
-                WatchLines lines =
-                        WatchLines.open(own, "slow", null, null).join().servedBy(isInTouch::get, () -> false)) {
+                WatchLines lines = WatchLines.open(own, "slow", null, null).join()) {
             cluster.pause();
-            for (long end = System.nanoTime() + Duration.ofSeconds(8).toNanos(); System.nanoTime() - end < 0; ) {
-                assertThat(lines.writeNext(written)).as("%s", written).isTrue();
+            // Each turn with no line takes a quarter of a second. The last node is trusted for 1.5 s.
+            for (int silentTurns = 0, before = 0; lines.writeNext(written); before = written.size()) {
+                silentTurns = written.size() == before ? silentTurns + 1 : 0;
+                assertThat(silentTurns).isLessThan(40);
             }
-            isInTouch.set(false);
-            while (lines.writeNext(written)) {}
         }
         assertThat(written.toString(UTF_8).lines().toList().getLast()).contains("in touch with a lock manager");
     }

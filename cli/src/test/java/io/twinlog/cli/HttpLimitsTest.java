@@ -120,11 +120,7 @@ class HttpLimitsTest {
 
     /** The sum of the series whose names start like this. */
     private static double metric(Http http, String name) {
-        String text;
-        // A node that is short of processor time says so. A refusal for want of memory is a failure.
-        do {
-            text = http.text("/metrics");
-        } while (text.contains("too busy to answer"));
+        String text = http.text("/metrics");
         List<String> lines =
                 text.lines().filter(line -> line.startsWith("twinlog_" + name)).toList();
         assertThat(lines).as("%s in %s", name, text).isNotEmpty();

@@ -314,7 +314,13 @@ final class MergedFeed implements Watch.Source {
             if (charges.isEmpty()) {
                 return;
             }
-            neededBytes = charges.getFirst().bytes;
+            // A batch whose changes have all been told will not come again, so nothing may be reserved for it.
+            takeThrough(told, new ArrayList<>());
+            neededBytes = charges.stream()
+                    .filter(charge -> !held.isEmpty() && charge.through.compareTo(held.getFirst().version) >= 0)
+                    .mapToLong(Charge::bytes)
+                    .findFirst()
+                    .orElse(0);
             through = Collections.min(List.of(through, Collections.max(List.of(told, charges.getFirst().after))));
             held.clear();
             while (!charges.isEmpty()) {

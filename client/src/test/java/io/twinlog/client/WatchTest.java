@@ -3,9 +3,14 @@ package io.twinlog.client;
 import static io.twinlog.client.ScriptedCluster.A;
 import static io.twinlog.client.ScriptedCluster.B;
 import static io.twinlog.client.ScriptedCluster.C;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.client.ScriptedCluster.Received;
+import io.twinlog.client.internal.Catalog;
+import io.twinlog.client.internal.ChangeQuota;
+import io.twinlog.client.internal.Holdings;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ChangePage;
 import io.twinlog.protocol.Command;
@@ -14,7 +19,9 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Reply;
 import io.twinlog.protocol.Request;
 import io.twinlog.protocol.Results;
+import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.StoredRow;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Values;
 import io.twinlog.protocol.Version;
@@ -23,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class WatchTest extends ScriptedTest {
@@ -82,6 +90,82 @@ class WatchTest extends ScriptedTest {
                 .flatMap(event -> ((WatchEvent.Changes) event).changes())
                 .map(change -> change.version() + "=" + change.row().getLong("n"))
                 .containsExactly("1.11=5", "1.13=6");
+    }
+
+    @Test
+    void aWatchStaysOnASilentNodeUntilAnotherHasAnswered() {
+        Received first = startWatch();
+        cluster.frozen.addAll(List.of(A, B, C));
+        cluster.pass(2000);
+        assertThat(cluster.otherRequests).as("moves").noneMatch(Request.Unwatch.class::isInstance);
+
+        cluster.frozen.remove(B);
+        send(first, 12, put(11, row("x", 5)));
+
+        assertThat(events).hasSize(1);
+        assertThat(cluster.calls).isEmpty();
+    }
+
+    @Test
+    void aWatchOfSeveralTablesReservesNothingForOneWhoseChangesItHasTold() {
+        Table second = new Table(
+                7,
+                TableBuilder.memoryTable("second")
+                        .key("id", STRING)
+                        .column("n", INT64)
+                        .build(),
+                List.of());
+        cluster.schema = new Schema(1, 10, List.of(second, MEMORY));
+        AtomicLong used = new AtomicLong();
+        ChangeQuota oneBatch = new ChangeQuota() {
+            @Override
+            public boolean hasRoom(long held, long bytes) {
+                return used.get() == 0;
+            }
+
+            @Override
+            public boolean mayResume(long declinedBytes, long promisedToOthers) {
+                return used.get() == 0;
+            }
+
+            @Override
+            public void add(long bytes) {
+                used.addAndGet(bytes);
+            }
+        };
+        Twinlog db = Twinlog.options(A).readFrom(List.of(B)).connect(cluster, new Holdings(new Catalog(100), oneBatch));
+        cluster.pass(20);
+        var opened = db.watchAsync(List.of("second", "memory"), new Version(1, 10), events::add);
+        ByteSink schema = new ByteSink();
+        cluster.schema.write(schema);
+        cluster.nextCall().done(1, 10, schema.toByteArray());
+        Received idle = nextWatch();
+        Received busy = nextWatch();
+        List.of(idle, busy).forEach(watch -> watch.done(10));
+        var unused = cluster.outcome(opened);
+        idle.link()
+                .reply(new Reply.Changes(
+                        idle.call().sequence(), second.id(), List.of(put(11, row("x", 1))), new Version(1, 20)));
+        send(busy, 12);
+        send(busy, 13, put(13, row("y", 1)));
+
+        idle = nextWatch();
+        busy = nextWatch();
+        List.of(idle, busy).forEach(watch -> watch.done(20));
+        send(busy, 13, put(13, row("y", 1)));
+        busy.link().reply(new Reply.WatchProgress(new Version(1, 30), List.of()));
+        cluster.pass(100);
+
+        assertThat(events)
+                .flatMap(event -> ((WatchEvent.Changes) event).changes())
+                .hasSize(2);
+        assertThat(used).as("the room that it keeps").hasValue(0);
+    }
+
+    private Received nextWatch() {
+        Received call = cluster.nextCall();
+        assertThat(call.command()).isInstanceOf(Command.Watch.class);
+        return call;
     }
 
     @Test

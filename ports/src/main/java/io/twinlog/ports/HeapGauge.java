@@ -25,4 +25,9 @@ public interface HeapGauge {
     default boolean hasRoomFor(long bytes) {
         return !isNearlyFull();
     }
+
+    /** Whether so much more would at least leave it room to go on. This is for what must be read before it can be refused. */
+    default boolean canHold(long bytes) {
+        return true;
+    }
 }

@@ -53,6 +53,10 @@ final class Venue implements AutoCloseable {
 
     /** @param memories the setting of each node */
     Venue(Path folder, String... memories) throws IOException {
+        this(folder, List.of(), memories);
+    }
+
+    Venue(Path folder, List<String> moreFlags, String... memories) throws IOException {
         this.memories = List.of(memories);
         Certificates files = new Certificates(folder.resolve("certs"));
         List<NodeSpec> nodes = NodeSpec.onLoopback(memories.length);
@@ -62,7 +66,10 @@ final class Venue implements AutoCloseable {
         cluster = LocalCluster.create(
                 folder.resolve("cluster"),
                 nodes.stream()
-                        .map(node -> node.withFlags(flags(node, memories[nodes.indexOf(node)], printed))
+                        .map(node -> node.withFlags(Stream.concat(
+                                                flags(node, memories[nodes.indexOf(node)], printed).stream(),
+                                                moreFlags.stream())
+                                        .toList())
                                 .withJvmFlags(extraJvmFlags()))
                         .toList());
         cluster.start();

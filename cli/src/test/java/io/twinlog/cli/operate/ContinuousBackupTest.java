@@ -379,7 +379,7 @@ class ContinuousBackupTest {
             assertThat(db.reads().list(Scan.of("again"))).allMatch(row -> row.getLong("tier") == 7);
 
             assertThat(guestsMillisLeft(db, "again")).isBetween(3_000_000L, 4_000_000L);
-            await(() -> new Operator(db).status().join().backupAgeSeconds().size() == 2);
+            await(() -> Fixtures.status(cluster, "n1").get("backupAgeSeconds").size() == 2);
             String beside = "--connect " + cluster.node("n1").seat() + " --to " + folder.resolve("beside");
             assertThat(run(new BackupCommand(), beside)).contains("Wrote");
 

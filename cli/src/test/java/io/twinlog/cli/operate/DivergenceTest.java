@@ -175,11 +175,7 @@ class DivergenceTest {
     }
 
     private static JsonNode integrity(LocalCluster cluster) {
-        List<JsonNode> answers = new ArrayList<>();
-        // A busy node may not answer in the second that the launcher gives it.
-        assertThat(Waiting.until(() -> cluster.status(VICTIM).map(answers::add).isPresent(), PATIENCE))
-                .isTrue();
-        return answers.getFirst().path("integrity");
+        return Fixtures.status(cluster, VICTIM).path("integrity");
     }
 
     private static void expectRow(Twinlog db, LocalCluster cluster, String table, String key) {

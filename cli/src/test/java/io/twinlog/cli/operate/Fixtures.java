@@ -2,6 +2,7 @@ package io.twinlog.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Scan;
 import io.twinlog.client.TableBuilder;
@@ -9,10 +10,15 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.NodeSpec;
 import io.twinlog.protocol.ColumnType;
+import io.twinlog.server.json.Json;
 import io.twinlog.server.security.Tokens;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,5 +85,17 @@ public final class Fixtures {
                                         Stream.of("--root-hash", hash.toString(), "--memory", "1g"), Stream.of(flags))
                                 .toList()))
                         .toList());
+    }
+
+    /** The node must answer the first request, however busy it is. */
+    static JsonNode status(LocalCluster cluster, String node) {
+        URI uri = URI.create("http://" + cluster.node(node).http() + "/v1/status");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpResponse<String> answer = http.sendAsync(
+                            HttpRequest.newBuilder(uri).timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString())
+                    .join();
+            assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+            return Json.parse(answer.body()).node();
+        }
     }
 }

@@ -270,7 +270,7 @@ public final class ClientCore {
             }
             if (connection.suspect(now)) {
                 localCalls.onSuspect(connection);
-                watches.onTrouble(connection, false);
+                watches.onSuspect(connection, now);
             } else if (connection.isLate() && !isManager) {
                 localCalls.onLate(connection, now);
             }
@@ -318,7 +318,7 @@ public final class ClientCore {
             long now = timing.now();
             locator.onClosed(connection, now);
             localCalls.onClosed(connection, problem, rejection);
-            watches.onTrouble(connection, true);
+            watches.onClosed(connection);
             ticker.ringBy(now + Timing.TICK_SEARCHING);
         }
     }

@@ -33,6 +33,20 @@ final class WatchPlacement {
         return nodes.watchHost(now, tried, locator.manager());
     }
 
+    /** Whether the next choice has answered since this node fell silent. If it has not, it is asked to. */
+    boolean hasBetterThan(Connection silent, long now) {
+        Connection next = choose(now, Tried.NONE);
+        if (next == null) {
+            return false;
+        }
+        next.lastUsed = now;
+        boolean hasAnswered = next.welcomed() && next.lastHeard() >= now - silent.silence(now);
+        if (!hasAnswered) {
+            next.pingNow(now);
+        }
+        return hasAnswered;
+    }
+
     /** A lagging watch stays, since another node may lack its history. */
     List<Subscription> toMoveOffManager(Collection<Subscription> watches, long now) {
         Connection manager = locator.manager();

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Keeps each watch flowing from some node, with no change skipped in silence and none repeated. */
 public final class WatchRouter {
@@ -185,9 +186,21 @@ public final class WatchRouter {
         }
     }
 
-    void onTrouble(Connection connection, boolean closed) {
+    void onClosed(Connection connection) {
+        leaveAll(connection, watch -> true);
+    }
+
+    /** Where all nodes are slow, a watch that left each of them would mostly have none. */
+    void onSuspect(Connection connection, long now) {
+        Predicate<Subscription> isMovable = watch -> watch.connection == connection && watch.terms.node() == null;
+        if (all.stream().anyMatch(isMovable) && placement.hasBetterThan(connection, now)) {
+            leaveAll(connection, isMovable);
+        }
+    }
+
+    private void leaveAll(Connection connection, Predicate<Subscription> which) {
         for (Subscription watch : List.copyOf(all)) {
-            if (watch.connection == connection && (closed || watch.terms.node() == null)) {
+            if (watch.connection == connection && which.test(watch)) {
                 leaveNode(watch, connection.node.address + " is not answering");
             }
         }

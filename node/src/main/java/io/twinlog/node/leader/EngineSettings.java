@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param copyPartBytes rows in one part of a streamed copy
  * @param sessionTimeout how long a silent client's outcomes are kept
  * @param unlentBytes so much of the shared memory is for the tables alone, and stays free unless they need it
+ * @param growthBytes the tables grow only this far, unless another seat allows more. They may be as large as {@code tableBytes} all the same
  */
 public record EngineSettings(
         long sharedBytes,
@@ -28,6 +29,7 @@ public record EngineSettings(
         int copyPartBytes,
         Duration sessionTimeout,
         long unlentBytes,
+        long growthBytes,
         ChangeRetention changeRetention) {
 
     public static final EngineSettings DEFAULT = withBudgets(900L << 20, 96L << 20, 32L << 20);
@@ -54,10 +56,19 @@ public record EngineSettings(
                 copyPartBytes,
                 sessionTimeout,
                 unlentBytes,
+                tableBytes,
                 ChangeRetention.DEFAULT);
     }
 
     public EngineSettings with(ChangeRetention retention) {
+        return with(growthBytes, retention);
+    }
+
+    public EngineSettings growingTo(long bytes) {
+        return with(bytes, changeRetention);
+    }
+
+    private EngineSettings with(long growth, ChangeRetention retention) {
         return new EngineSettings(
                 sharedBytes,
                 tableBytes,
@@ -69,6 +80,7 @@ public record EngineSettings(
                 copyPartBytes,
                 sessionTimeout,
                 unlentBytes,
+                growth,
                 retention);
     }
 

@@ -46,7 +46,7 @@ final class MemoryShares {
         this.applier = applier;
         this.diskRows = diskRows;
         this.watches = watches;
-        tableLimitBytes = settings.tableBytes();
+        tableLimitBytes = settings.growthBytes();
         logs.declareTableLimit(tableLimitBytes);
     }
 
@@ -69,7 +69,10 @@ final class MemoryShares {
         lendTheRest();
 
         SharedStore tables = applier.memory().tables().store();
-        tables.setCeiling(settings.tableBytes() + (settings.sharedBytes() - settings.tableBytes()) / 2);
+        // A new seat takes up the limit that an older cluster has.
+        long ownLimit = Math.min(settings.tableBytes(), logs.largestTableLimit());
+        logs.declareTableLimit(ownLimit);
+        tables.setCeiling(ownLimit + (settings.sharedBytes() - settings.tableBytes()) / 2);
         if (joins || logs.leadership() == 0) {
             packIfAbove(tables, joins && !applier.isCopying() ? settings.tableBytes() : settings.sharedBytes());
         }

@@ -230,6 +230,11 @@ final class Call {
         return transaction != null || answerPass != null || diskPass != null;
     }
 
+    /** What it has taken of the disk log's room. */
+    long diskWeight() {
+        return diskPass == null ? 0 : diskPass.weight();
+    }
+
     void leaveRunLine() {
         runPass = leave(runPass);
     }

@@ -402,12 +402,12 @@ final class CallRunner {
     private void allow(Call call, Workspace workspace) {
         boolean suspect = call.large && place.suspects(call);
         workspace.setAllowance(suspect ? SUSPECT_RUN_BYTES : allowance, call.large && !suspect);
-        worker.heap.begin(suspect ? SUSPECT_RUN_BYTES : SMALL_RUN_BYTES, call.session.isOwn());
+        worker.heap.begin(suspect ? SUSPECT_RUN_BYTES : SMALL_RUN_BYTES, call.session.isOwn(), call.diskWeight());
     }
 
     private void allowSmall(Workspace workspace) {
         workspace.setAllowance(allowance, false);
-        worker.heap.begin(SMALL_RUN_BYTES, false);
+        worker.heap.begin(SMALL_RUN_BYTES, false, 0);
     }
 
     private @Nullable Failure run(Call call, CallFrame frame, Workspace workspace) {

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One session's calls that wait for the disk. Its writes are held back in the client, by their {@link DiskCredit}. But no client knows
- * which calls will miss the cache, or how many locks they take. So while many wait all the same, no more of its calls are taken, its credit shrinks and none has to be
- * refused. If the disk has stopped altogether they are taken after all, since they may not need it.
+ * which calls will miss the cache, or how many locks they take. So while many wait all the same, its next writes are {@link HeldWrites held}, and none has to be
+ * refused. While many reads wait, no more of its calls are taken at all, and its credit shrinks. If the disk has stopped altogether they are taken after all, since they may not need it.
  */
 final class DiskBacklog {
     private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -24,6 +24,7 @@ final class DiskBacklog {
     private final long roomBytes;
     private int calls;
     private int writes;
+    private long readBytes;
     private long movedNanos;
     private long lastWaitNanos;
     private long partsAwaitedUntilNanos = Long.MIN_VALUE;
@@ -33,13 +34,15 @@ final class DiskBacklog {
         this.roomBytes = roomBytes;
     }
 
-    void onWaitBegun(boolean isOfAWrite, long nowNanos) {
+    void onWaitBegun(boolean isOfAWrite, long bytes, long nowNanos) {
+        readBytes += isOfAWrite ? 0 : bytes;
         writes += isOfAWrite ? 1 : 0;
         movedNanos = calls++ == 0 ? nowNanos : movedNanos;
     }
 
     /** @param served false if the call was refused */
-    void onWaitEnded(boolean isOfAWrite, boolean served, long beganNanos, long nowNanos) {
+    void onWaitEnded(boolean isOfAWrite, long bytes, boolean served, long beganNanos, long nowNanos) {
+        readBytes -= isOfAWrite ? 0 : bytes;
         writes -= isOfAWrite ? 1 : 0;
         calls--;
         if (served) {
@@ -61,6 +64,11 @@ final class DiskBacklog {
     /** Each trip of a transaction that others queue behind would wait behind the calls that are not taken. So more are taken. */
     void onAwaitedPart(long nowNanos) {
         partsAwaitedUntilNanos = nowNanos + PATIENCE_NANOS;
+    }
+
+    /** Whether it is enough to hold back writes. */
+    boolean isMostlyWrites() {
+        return writes > 0 && readBytes <= roomBytes / PART_IF_SLOW;
     }
 
     boolean isFull(long nowNanos) {

@@ -8,6 +8,7 @@ import io.twinlog.transactions.admission.Permit;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a session's bytes into frames, and keeps them undecoded until their turn. Each is paid for from its first byte. */
@@ -87,6 +88,7 @@ final class Inbox {
     private final FrameBuffers buffers;
     private final MemoryPool.Account account;
     private final Permit.Place line;
+    private final LongPredicate heapHasRoom;
     private final ArrayDeque<Frame> frames = new ArrayDeque<>(4);
 
     /** What is left of the first frame. */
@@ -103,7 +105,8 @@ final class Inbox {
     /** Bytes that came when no frame could be begun. */
     private @Nullable ByteBuffer stash;
 
-    Inbox(FrameBuffers buffers, MemoryPool.Account account, Permit largeFrame) {
+    Inbox(FrameBuffers buffers, MemoryPool.Account account, Permit largeFrame, LongPredicate heapHasRoom) {
+        this.heapHasRoom = heapHasRoom;
         this.buffers = buffers;
         this.account = account;
         this.line = largeFrame.newPlace();
@@ -166,7 +169,10 @@ final class Inbox {
 
     private @Nullable Frame begin(int frameLength, long nowNanos) {
         long bytes = (long) FRAME_BYTES + frameLength;
-        if (account.takeShare(bytes)) {
+        if (!heapHasRoom.test(bytes)) {
+            leaveLine();
+            return null;
+        } else if (account.takeShare(bytes)) {
             leaveLine();
             return new Frame(frameLength, nowNanos);
         }

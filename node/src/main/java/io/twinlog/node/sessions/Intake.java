@@ -20,6 +20,7 @@ import io.twinlog.transactions.admission.BulkLimiter;
 import io.twinlog.transactions.admission.Credit;
 import io.twinlog.transactions.admission.FairQueue;
 import io.twinlog.transactions.admission.HeapMeter;
+import io.twinlog.transactions.admission.MemoryPool;
 import io.twinlog.transactions.admission.SessionBinding;
 import io.twinlog.transactions.execute.ProgramSource;
 import io.twinlog.transactions.execute.SchemaChanges;
@@ -76,6 +77,8 @@ final class Intake {
     /** The calls that were sent again and had never run. They go before those that were sent later. */
     private final ArrayDeque<Call> resent = new ArrayDeque<>(0);
 
+    private final HeldWrites heldWrites;
+
     private @Nullable SessionBinding binding;
     private Version boundRecord = Version.ZERO;
     private long lastSequence;
@@ -99,7 +102,8 @@ final class Intake {
     private long largeProgram = NO_PROGRAM;
     private long coldProgram = NO_PROGRAM;
 
-    Intake(Session session) {
+    Intake(Session session, MemoryPool.Account requests) {
+        this.heldWrites = new HeldWrites(requests);
         this.session = session;
         this.worker = session.worker;
         this.place = worker.place;
@@ -195,6 +199,9 @@ final class Intake {
     }
 
     private @Nullable Call take(boolean first, long nowNanos) {
+        if (!heldWrites.isEmpty() && !session.outbox.isCongested()) {
+            heldWrites.removeExpired(nowNanos, call -> refuse(call, TOO_LATE));
+        }
         for (int passed = 0; passed < MOST_PASSED && !stalled && !session.isClosed(); passed++) {
             // Room is shared with other cores, so it is looked at only once for a turn of calls that all run here.
             if ((first || passed > 0)
@@ -210,14 +217,25 @@ final class Intake {
             }
             Call call = toTakeAgain().pollFirst();
             boolean isNew = call == null;
-            if (call == null) {
+            boolean isDiskFull = isNew && session.diskBacklog.isFull(nowNanos);
+            if (isNew && !isDiskFull && !heldWrites.isEmpty()) {
+                call = heldWrites.removeFirst();
+            } else if (isNew) {
                 ByteSource in = session.inbox.unread();
                 if (in == null) {
+                    if (!heldWrites.isEmpty()) {
+                        stall();
+                    }
                     break;
-                } else if (session.diskBacklog.isFull(nowNanos)) {
+                } else if (isDiskFull && !(session.diskBacklog.isMostlyWrites() && heldWrites.hasRoom())) {
                     stall();
                 } else if (EncodedCall.comesNext(in)) {
                     call = read(in);
+                    if (call != null && isDiskFull && mayWriteDisk(call)) {
+                        heldWrites.add(call);
+                        share.charge(call.encoded.bytes() / 8);
+                        call = null;
+                    }
                 } else if (!takeMessage(in, first)) {
                     break;
                 }
@@ -238,6 +256,21 @@ final class Intake {
             share.charge(1);
         }
         return null;
+    }
+
+    /** A large program is decoded only in its turn to run, so it is taken for one that does. */
+    private boolean mayWriteDisk(Call call) {
+        if (!call.encoded.isRun() || call.mayHaveRun()) {
+            return false;
+        } else if (call.large && call.prepared == null) {
+            return true;
+        }
+        try {
+            check(call);
+        } catch (RuntimeException reportedInItsTurn) {
+            return false;
+        }
+        return Objects.requireNonNull(call.program).mayWriteDisk(place.schema());
     }
 
     /**
@@ -278,6 +311,7 @@ final class Intake {
     private boolean mayTakePlain(long nowNanos) {
         return !stalled
                 && toTakeAgain().isEmpty()
+                && heldWrites.isEmpty()
                 && !session.isOwn()
                 && !session.inbox.first().hasRefusals()
                 && !session.link().hasLookUps()
@@ -739,7 +773,7 @@ final class Intake {
     }
 
     private boolean hasCalls() {
-        return !toTakeAgain().isEmpty() || session.inbox.unread() != null;
+        return !toTakeAgain().isEmpty() || !heldWrites.isEmpty() || session.inbox.unread() != null;
     }
 
     /** A session that has no room for replies must hold up nobody else. */
@@ -751,6 +785,9 @@ final class Intake {
     void close() {
         while (!toTakeAgain().isEmpty()) {
             worker.recycle(toTakeAgain().removeFirst());
+        }
+        while (!heldWrites.isEmpty()) {
+            worker.recycle(heldWrites.removeFirst());
         }
         programs.close();
         share.close();

@@ -57,6 +57,8 @@ final class ParkedCalls {
 
         /** What that wait takes of its client's {@link DiskCredit}, if it is of a write. */
         long creditBytes;
+        /** What the call held as that wait began. */
+        long heldBytes;
 
         Ticket(Call call, Wait waitsFor) {
             this.call = call;
@@ -298,7 +300,8 @@ final class ParkedCalls {
         ticket.diskWaitBeganNanos = place.clock.nowNanos();
         Call call = ticket.call;
         boolean isOfAWrite = ticket.waitsFor instanceof Wait.DiskLog || (call.transaction != null && !call.isPart());
-        call.session.diskBacklog.onWaitBegun(isOfAWrite, ticket.diskWaitBeganNanos);
+        ticket.heldBytes = Call.WAITING_BYTES + call.heldBytes() + call.encoded.bytes();
+        call.session.diskBacklog.onWaitBegun(isOfAWrite, ticket.heldBytes, ticket.diskWaitBeganNanos);
         if (isOfAWrite) {
             ticket.creditBytes = call.session.diskCredit.onWaitBegun(call);
             call.session.diskCredit.onTaken(call);
@@ -364,7 +367,7 @@ final class ParkedCalls {
         if (ticket.diskWaitBeganNanos != NOT_FOR_DISK) {
             long now = place.clock.nowNanos();
             call.session.diskBacklog.onWaitEnded(
-                    ticket.creditBytes > 0, refusal == null, ticket.diskWaitBeganNanos, now);
+                    ticket.creditBytes > 0, ticket.heldBytes, refusal == null, ticket.diskWaitBeganNanos, now);
             if (ticket.creditBytes > 0) {
                 call.session.diskCredit.onWaitEnded(
                         ticket.creditBytes, refusal == null, now - ticket.diskWaitBeganNanos);

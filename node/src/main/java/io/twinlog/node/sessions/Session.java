@@ -92,12 +92,12 @@ public final class Session {
         waiting = place.budget.waiting().newAccount();
         answers = place.budget.answers().newAccount();
         diskBacklog = new DiskBacklog(waiting, place.budget.waiting().capacityBytes());
-        inbox = new Inbox(worker.frameBuffers, requests, place.budget.requests().beside());
+        inbox = new Inbox(worker.frameBuffers, requests, place.budget.requests().beside(), place::mayRead);
         outbox = new Outbox(place, worker.replies, outlet, answers, () -> worker.attendTo(this));
         largeRuns = place.budget.largeRun().newCaller();
         largeAnswers = place.budget.largeAnswer().newCaller();
         diskCommits = place.budget.diskLog().newCaller();
-        intake = new Intake(this);
+        intake = new Intake(this, requests);
         traffic = new Traffic(place.clock.nowNanos());
     }
 

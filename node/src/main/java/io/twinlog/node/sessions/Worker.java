@@ -76,7 +76,7 @@ public final class Worker {
         this.number = number;
         this.place = place;
         this.loopRequests = loopRequests;
-        this.heap = new HeapMeter(place.heap, place.programs::dropPlans);
+        this.heap = new HeapMeter(place.heap, place.budget.diskLog()::admittedWeight, place.programs::dropPlans);
         this.tracer = new Tracer(number, place);
         this.parked = new ParkedCalls(this);
         this.runner = new CallRunner(this);

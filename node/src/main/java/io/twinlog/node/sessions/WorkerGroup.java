@@ -28,6 +28,9 @@ public final class WorkerGroup {
     /** From this size, a run's writes and results are let through only if the heap really has room for their copies. */
     private static final long HEAVY_RUN_BYTES = 2 << 20;
 
+    /** Smaller ones can only fill their pools. */
+    private static final long HEAVY_READ_BYTES = 1 << 20;
+
     /** So many more copies of them exist at once on the way through the logs and to the client. */
     private static final int LATER_COPIES = 2;
 
@@ -183,9 +186,14 @@ public final class WorkerGroup {
         }
     }
 
+    /** Whether a request or a reply that takes so much may be read now. Safe on any thread. */
+    public boolean mayRead(long bytes) {
+        return bytes < HEAVY_READ_BYTES || heap.canHold(bytes + budget.diskLog().admittedWeight());
+    }
+
     /** The commits in the disk log will be copied again when they are applied, and can no longer be refused. */
     boolean hasRoomBesideDiskLog(Call call, long bytes) {
-        long wanted = bytes + budget.diskLog().admittedWeight() - (call.diskPass == null ? 0 : call.diskPass.weight());
+        long wanted = bytes + budget.diskLog().admittedWeight() - call.diskWeight();
         return wanted < HEAVY_RUN_BYTES || call.session.isOwn() || heap.hasRoomFor(wanted);
     }
 }

@@ -25,6 +25,10 @@ public final class Footprint {
         return mustChange.stream().noneMatch(isOnDisk) && !mayChange.stream().allMatch(isOnDisk);
     }
 
+    public boolean mayChangeAny(Predicate<String> tables) {
+        return mayChange.stream().anyMatch(tables);
+    }
+
     private void follow(List<Step> steps, Set<String> changed) {
         for (Step step : steps) {
             if (step instanceof Step.If branch) {

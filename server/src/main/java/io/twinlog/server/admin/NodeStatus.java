@@ -13,6 +13,7 @@ import io.twinlog.transactions.commit.Counters;
 import io.twinlog.transactions.commit.LatencyHistogram;
 import io.twinlog.transactions.state.BackupProgress;
 import io.twinlog.transactions.state.SiteRecord;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -137,6 +138,41 @@ public record NodeStatus(
      *
      * @param credentials null on a node that asks for none
      */
+    /** An old status, in place of one that the node is too busy to make. It vouches for nothing. */
+    public NodeStatus asOverdue(Duration age) {
+        return new NodeStatus(
+                node,
+                false,
+                "this node is too busy to answer, so this status is " + age.toSeconds() + " s old",
+                List.of(),
+                epoch,
+                lockManager,
+                reset,
+                false,
+                clockUnconfirmed,
+                credentialsUnconfirmed,
+                clusterId,
+                version,
+                seats,
+                outgoingSeats,
+                replicaSource,
+                diskLog,
+                memoryLog,
+                memory,
+                disk,
+                counts,
+                activity,
+                integrity,
+                features,
+                new LinkStatus(links.delivery(), links.racks(), false),
+                certificateExpiresAt,
+                restartObstacle,
+                troubleBySeat,
+                backupAgeSeconds,
+                backupNeeded,
+                site);
+    }
+
     public static NodeStatus of(
             Node node, SecurityStatus security, @Nullable CredentialReader credentials, @Nullable Disk disk) {
         ClusterStatus cluster = node.cluster().status();

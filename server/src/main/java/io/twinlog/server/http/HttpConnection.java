@@ -161,7 +161,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<Arrival> {
                 case HttpAnswer.Lines lines -> {
                     stage = Stage.WATCHING;
                     channel.closeFuture().addListener(_ -> onEnded.run());
-                    parts.writer.stream(head, lines.source().servedBy(dispatcher::isInTouch, dispatcher::isStopping));
+                    parts.writer.stream(head, lines.source().servedBy(dispatcher::isStopping));
                     if (inputEnded) {
                         var _ = channel.close();
                     }

@@ -57,8 +57,11 @@ public final class HttpServer implements AutoCloseable {
         OpenFileBudget files = OpenFileBudget.ofThisProcess();
         ConnectionLimit places = new ConnectionLimit(files.httpConnections(), node.workerGroup()::sessionCount);
         var _ = threads.scheduleWithFixedDelay(places::trim, 1, 1, TimeUnit.SECONDS);
+        var _ = threads.scheduleWithFixedDelay(
+                dispatcher.operatorRoutes::refreshStatus, 0, OwnStatus.REFRESH.toMillis(), TimeUnit.MILLISECONDS);
         BrowserGuard guard = new BrowserGuard(address, node.authenticator() != Authenticator.OPEN);
-        HttpThread.Shared shared = new HttpThread.Shared(budget.http(), guard, places, dispatcher, node.httpClients());
+        HttpThread.Shared shared = new HttpThread.Shared(
+                budget.http(), node.workerGroup()::mayRead, guard, places, dispatcher, node.httpClients());
         Holdings holdings = new Holdings(
                 new Catalog(DROPPED_COLUMNS), new WatchQuota(budget.http().results()));
         // A client has one socket, to the lock manager, and needs more only while it looks for the next.

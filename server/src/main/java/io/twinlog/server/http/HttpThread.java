@@ -12,12 +12,14 @@ import io.twinlog.server.transport.Sockets;
 import io.twinlog.transactions.admission.Allowance;
 import io.twinlog.transactions.admission.HeapBudget;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** One thread's connections and clients. A request is read, sent to the cluster and answered on that one thread. */
 final class HttpThread {
     /** What all of a node's HTTP threads share. */
     record Shared(
             HeapBudget.Http budget,
+            LongPredicate heapHasRoom,
             BrowserGuard guard,
             ConnectionLimit places,
             RequestDispatcher dispatcher,
@@ -50,7 +52,7 @@ final class HttpThread {
         ReadSizes sizes = new ReadSizes();
         sizes.follow(decoder::readLimit);
         channel.config().setRecvByteBufAllocator(sizes);
-        Allowance room = new Allowance(budget.bodies(), budget.largeBody());
+        Allowance room = new Allowance(budget.bodies(), budget.largeBody(), shared.heapHasRoom);
         RequestCollector collector = new RequestCollector(decoder, room, this::checkHead);
         AnswerWriter writer = new AnswerWriter(channel, budget.results(), shared.dispatcher::explain);
         HttpConnection.Parts parts =

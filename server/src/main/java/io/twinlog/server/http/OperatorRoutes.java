@@ -38,6 +38,7 @@ final class OperatorRoutes {
     private final NodeHandle node;
     private final Drain drain;
     private final Supplier<List<MetricSnapshot>> httpMetrics;
+    private final OwnStatus ownStatus;
     private final SharedReport<NodeStatus> status;
     private final SharedReport<HttpAnswer> statusAnswer;
     private final SharedReport<HttpAnswer> allMetrics;
@@ -47,11 +48,15 @@ final class OperatorRoutes {
         this.node = node;
         this.drain = drain;
         this.httpMetrics = httpMetrics;
-        status = new SharedReport<>(
-                () -> node.status().orTimeout(Gateways.OPERATORS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        ownStatus = new OwnStatus(node);
+        status = new SharedReport<>(ownStatus::get);
         statusAnswer = written(HttpAnswer.JSON_HEADERS, (own, out) -> Json.writeLine(Records.json(own), out));
         allMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, _ -> true, out));
         publicMetrics = written(METRICS_HEADERS, (own, out) -> writeMetrics(own, PUBLIC_METRICS::contains, out));
+    }
+
+    void refreshStatus() {
+        ownStatus.refresh();
     }
 
     void addTo(Router router) {

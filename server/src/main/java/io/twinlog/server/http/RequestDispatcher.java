@@ -37,6 +37,8 @@ final class RequestDispatcher {
     /** Those of all threads that {@link StalledConnections} would close as soon as anybody wants their memory. */
     final ChannelGroup slowReaders = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
+    final OperatorRoutes operatorRoutes;
+
     private final NodeHandle node;
     private final LargeBodies largeBodies;
     private final Router router = new Router();
@@ -55,7 +57,8 @@ final class RequestDispatcher {
         this.node = node;
         this.largeBodies = largeBodies;
         new DataRoutes().addTo(router);
-        new OperatorRoutes(node, drain, this::metrics).addTo(router);
+        operatorRoutes = new OperatorRoutes(node, drain, this::metrics);
+        operatorRoutes.addTo(router);
         new ServiceRoutes(node).addTo(router);
         ActivityRoutes.addTo(router);
         SiteRoutes.addTo(router);
@@ -87,10 +90,6 @@ final class RequestDispatcher {
 
     boolean isStopping() {
         return stopping;
-    }
-
-    boolean isInTouch() {
-        return node.workerGroup().isFollowing();
     }
 
     /** A request counts from its start until its answer has left, or its watch has begun. */

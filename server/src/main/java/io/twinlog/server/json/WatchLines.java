@@ -39,9 +39,6 @@ public final class WatchLines implements AutoCloseable {
     /** How long the watch may look for another node before the stream ends, so that its reader can look too. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The same while the stream's own node is in touch. The nodes are then only busy, and its reader would do no better. */
-    private static final long LONGEST_BUSY_SEARCH_NANOS = TimeUnit.MINUTES.toNanos(1);
-
     private sealed interface News {}
 
     private record Event(WatchEvent event) implements News {}
@@ -83,7 +80,6 @@ public final class WatchLines implements AutoCloseable {
     private final HandOver handOver;
     private final boolean namesTables;
     private boolean endsWhenCutOff = true;
-    private BooleanSupplier isInTouch = () -> false;
     private BooleanSupplier isStopping = () -> false;
     private boolean listsRows;
 
@@ -94,8 +90,8 @@ public final class WatchLines implements AutoCloseable {
     private boolean owesProgress;
     private Version through;
     private long progressDueAt;
-    private long followingAt = System.nanoTime();
-    private long inTouchAt = followingAt;
+    /** Counted in checks, so that a pause of this process does not pass for a search. */
+    private long searchedNanos;
 
     private WatchLines(Twinlog client, Watch watch, HandOver handOver, boolean announceStart, boolean namesTables) {
         this.client = client;
@@ -230,8 +226,7 @@ public final class WatchLines implements AutoCloseable {
     }
 
     /** For a stream that a node serves. Its client closes when that node stops, and the reader should then go to another. */
-    public WatchLines servedBy(BooleanSupplier nodeIsInTouch, BooleanSupplier nodeIsStopping) {
-        isInTouch = nodeIsInTouch;
+    public WatchLines servedBy(BooleanSupplier nodeIsStopping) {
         isStopping = nodeIsStopping;
         return this;
     }
@@ -264,21 +259,15 @@ public final class WatchLines implements AutoCloseable {
             owesProgress = true;
         }
         if (news != null) {
-            followingAt = inTouchAt = System.nanoTime();
+            searchedNanos = 0;
             handOver.written.release();
         }
         return !(event instanceof WatchEvent.Ended);
     }
 
     private boolean goesOnInSilence() {
-        long now = System.nanoTime();
-        if (watch.isFollowing() || watch.isPaused()) {
-            followingAt = inTouchAt = now;
-        } else if (isInTouch.getAsBoolean()) {
-            inTouchAt = now;
-        }
-        return !endsWhenCutOff
-                || (now - inTouchAt < LONGEST_SEARCH_NANOS && now - followingAt < LONGEST_BUSY_SEARCH_NANOS);
+        searchedNanos = watch.isFollowing() || watch.isPaused() ? 0 : searchedNanos + CHECK_NANOS;
+        return !endsWhenCutOff || searchedNanos < LONGEST_SEARCH_NANOS;
     }
 
     private void writeRetryable(String why, JsonGenerator out) throws IOException {

@@ -46,13 +46,20 @@ final class JavaHeap implements HeapGauge {
         return (nearlyFull || freeBytes() < COLLECT_BELOW_BYTES) && review();
     }
 
+    /** A collection must leave more than would do without one, or the next would be due at once. */
     @Override
     public synchronized boolean hasRoomFor(long bytes) {
-        if (freeBytes() >= bytes + COLLECT_BELOW_BYTES) {
+        if (freeBytes() >= bytes + NEEDED_BYTES) {
             return true;
         }
-        long wanted = bytes + NEEDED_BYTES;
+        long wanted = bytes + NEEDED_BYTES + NEEDED_BYTES / 3;
         return (freeAfterCollection >= wanted || hasRested()) && collectAndMeasure() >= wanted;
+    }
+
+    @Override
+    public synchronized boolean canHold(long bytes) {
+        long wanted = bytes + Math.min(NEEDED_BYTES, COLLECT_BELOW_BYTES + bytes);
+        return freeBytes() >= wanted || (hasRested() && collectAndMeasure() >= wanted);
     }
 
     private boolean hasRested() {

@@ -100,6 +100,11 @@ public record MemoryBudget(long totalBytes, long unlentBytes) {
         return sharedBytes();
     }
 
+    /** What the tables may take and still leave the unlent part free. */
+    public long cautiousTableBytes() {
+        return new MemoryBudget(totalBytes - unlentBytes).memoryTableBytes();
+    }
+
     /** The rest of the shared memory is for the holes between rows, and keeps the borrowers going when the tables are full. */
     public long memoryTableBytes() {
         return (sharedBytes() - LEAST_LENT_BYTES) * 24 / 25;

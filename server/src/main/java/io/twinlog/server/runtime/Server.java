@@ -115,10 +115,13 @@ public final class Server implements NodeHandle, AutoCloseable {
         this.settings = settings;
         this.parts = parts;
         int maxClients = clientLimit(settings);
+        boolean keepsOldLimit = true;
         if (settings.data() != null) {
             List<String> seats =
                     settings.cluster().seats().stream().map(Seat::toString).toList();
-            own(DataFolder.lock(settings.data())).claimFor(name(), seats);
+            DataFolder folder = own(DataFolder.lock(settings.data()));
+            folder.claimFor(name(), seats);
+            keepsOldLimit = folder.mayBeInherited();
         }
         // These two are owned twice: here for a start that fails early, and below so that they end before the node
         // does.
@@ -129,7 +132,7 @@ public final class Server implements NodeHandle, AutoCloseable {
 
         security = new SecurityWatch(settings);
         PeerAdmission admission = new PeerAdmission(security::rootHashes, security::couldRestart);
-        NodeSettings nodeSettings = nodeSettings();
+        NodeSettings nodeSettings = nodeSettings(keepsOldLimit);
         boolean relays = nodeSettings.cluster().links().directBytesPerSecond() != Links.UNLIMITED;
         TcpPeerNetwork peers = own(new TcpPeerNetwork(loop, settings.tls(), admission, relays));
         var random = new SplittableRandom(new SecureRandom().nextLong());
@@ -147,7 +150,7 @@ public final class Server implements NodeHandle, AutoCloseable {
         workers.assignTo(node.workers());
         int sockets = OpenFileBudget.ofThisProcess().ownClientSockets();
         SeatLinks otherNodes =
-                own(new SeatLinks(settings.tls(), sockets, workerGroup().budget.http()));
+                own(new SeatLinks(settings.tls(), sockets, workerGroup().budget.http(), workerGroup()::mayRead));
         clients = new OwnClients(settings.cluster(), node.workers(), authenticator, otherNodes);
         services = own(new Services(credentials, node.activity().audit, reader == null ? null : clients));
         httpClients = new HttpClients(node.activity());
@@ -220,11 +223,12 @@ public final class Server implements NodeHandle, AutoCloseable {
         return own(new RocksStore(data, kind, memoryBytes, loop, faults));
     }
 
-    private NodeSettings nodeSettings() {
+    private NodeSettings nodeSettings(boolean keepsOldLimit) {
         MemoryBudget memory = settings.memory();
         return new NodeSettings(
                 settings.cluster(),
                 EngineSettings.sharing(memory.sharedBytes(), memory.memoryTableBytes(), memory.unlentBytes())
+                        .growingTo(keepsOldLimit ? memory.memoryTableBytes() : memory.cautiousTableBytes())
                         .with(settings.changeRetention()));
     }
 

@@ -30,6 +30,7 @@ public final class DataFolder implements AutoCloseable {
     private static final String LEVEL_8_FILE = FORMAT_FILE + "-level-8";
     private static final Set<String> KNOWN_FORMATS = Set.of(FORMAT_FILE, REDO_LOG_FILE, FAMILIES_FILE, LEVEL_8_FILE);
     private static final String SEAT_FILE = "seat";
+    private static final String BEGUN_EMPTY_FILE = "begun-empty";
     private static final String RESTORING_FILE = "restoring";
 
     private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
@@ -155,11 +156,19 @@ public final class DataFolder implements AutoCloseable {
                     + Failure.quote(String.join(",", earlier.subList(1, earlier.size()))));
         }
         closeToOthers();
+        if (earlier.isEmpty() && !hasStore(StoreKind.LOG) && !hasStore(StoreKind.TABLES)) {
+            mark(path, BEGUN_EMPTY_FILE);
+        }
         if (!claim.equals(earlier)) {
             Path draft = Files.write(path.resolve(SEAT_FILE + ".new"), claim);
             Folders.sync(draft);
             Folders.rename(draft, file);
         }
+    }
+
+    /** Whether its data may come from a release before 0.9, which let the memory tables take the whole of a small container. */
+    public boolean mayBeInherited() throws IOException {
+        return !Folders.exists(path.resolve(BEGUN_EMPTY_FILE));
     }
 
     /** RocksDB's files take their mode from the umask, so it is the folders that keep other users out. */
@@ -199,6 +208,7 @@ public final class DataFolder implements AutoCloseable {
     /** Leaves the folder free for any seat of the new cluster. */
     void endRestore() throws IOException {
         Files.deleteIfExists(path.resolve(SEAT_FILE));
+        Files.deleteIfExists(path.resolve(BEGUN_EMPTY_FILE));
         Files.deleteIfExists(path.resolve(RESTORING_FILE));
         Folders.sync(path);
     }

@@ -1,6 +1,7 @@
 package io.twinlog.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -29,8 +30,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
     private final WorkerSlot post;
     private final String address;
 
-    /** What was read before the move. */
-    private final List<ByteBuf> early = new ArrayList<>(1);
+    /** What was read before the move. It is on the heap, since a node that stops may never end the move. */
+    private final List<byte[]> early = new ArrayList<>(1);
 
     private @Nullable Session session;
     private boolean closing;
@@ -50,13 +51,13 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         Sockets.limitUnsent(channel);
         // The session decides when too much is unsent, and learns how much that is from the distance to this mark.
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, Integer.MAX_VALUE));
+        post.expect(channel);
         EventLoop acceptor = channel.eventLoop();
         channel.deregister().addListener(_ -> acceptor.execute(() -> post.execute(() -> open(authenticator, sizes))));
     }
 
     private void open(Authenticator authenticator, ReadSizes sizes) {
         if (!post.adopt(channel)) {
-            releaseEarly();
             return;
         }
         Session opened = post.worker().open(this, authenticator);
@@ -65,17 +66,19 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
         // This runs as a task, since a write may close the channel in the middle of the worker's pass.
         channel.closeFuture().addListener(_ -> post.execute(opened::onClosed));
         channel.config().setAutoRead(true);
-        List<ByteBuf> before = List.copyOf(early);
+        List<byte[]> before = List.copyOf(early);
         early.clear();
-        before.forEach(bytes -> deliver(opened, bytes));
+        before.forEach(bytes -> deliver(opened, Unpooled.wrappedBuffer(bytes)));
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
         if (session == null) {
-            early.add((ByteBuf) message);
+            early.add(ByteBufUtil.getBytes(bytes));
+            bytes.release();
         } else {
-            deliver(session, (ByteBuf) message);
+            deliver(session, bytes);
         }
     }
 
@@ -85,11 +88,6 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Outlet
             post.deliver(() -> to.receive(bytes.nioBuffer()));
         }
         bytes.release();
-    }
-
-    private void releaseEarly() {
-        early.forEach(ByteBuf::release);
-        early.clear();
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.twinlog.transactions.admission.Allowance;
 import io.twinlog.transactions.admission.HeapBudget;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets from the node's own clients to other nodes. Their number is limited, and their replies are budgeted. */
@@ -23,8 +24,10 @@ public final class SeatLinks implements AutoCloseable {
     private final Dialer dialer;
     private final Semaphore sockets;
     private final HeapBudget.Http budget;
+    private final LongPredicate heapHasRoom;
 
-    public SeatLinks(@Nullable Tls tls, int mostSockets, HeapBudget.Http budget) {
+    public SeatLinks(@Nullable Tls tls, int mostSockets, HeapBudget.Http budget, LongPredicate heapHasRoom) {
+        this.heapHasRoom = heapHasRoom;
         this.dialer = new Dialer(tls);
         this.sockets = new Semaphore(mostSockets);
         this.budget = budget;
@@ -114,7 +117,7 @@ public final class SeatLinks implements AutoCloseable {
         }
 
         private final class Reader extends FrameReader {
-            private final Allowance room = new Allowance(budget.results(), budget.largeReply());
+            private final Allowance room = new Allowance(budget.results(), budget.largeReply(), heapHasRoom);
 
             Reader(Channel channel) {
                 super(channel);

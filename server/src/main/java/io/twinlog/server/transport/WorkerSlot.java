@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class WorkerSlot {
     private final Queue<Runnable> tasks =
             Memory.USES_UNSAFE ? new MpscUnboundedArrayQueue<>(256) : new MpscUnboundedAtomicArrayQueue<>(256);
     private final Set<Channel> channels = new LinkedHashSet<>();
+    /** New sockets that have left the thread which accepted them. */
+    private final Set<Channel> expected = ConcurrentHashMap.newKeySet();
+
     private final ReentrantLock lock = new ReentrantLock();
 
     /** What a stolen batch wanted of the sockets. */
@@ -94,8 +99,14 @@ final class WorkerSlot {
         }
     }
 
+    /** From any thread: it will be asked to {@link #adopt} this socket, unless the node stops first. */
+    void expect(Channel channel) {
+        expected.add(channel);
+    }
+
     /** On its thread: takes a socket that belongs to no thread. Returns false if it has closed meanwhile. */
     boolean adopt(Channel channel) {
+        expected.remove(channel);
         boolean open = thread().events().register(channel).isSuccess();
         if (open) {
             channels.add(channel);
@@ -270,7 +281,7 @@ final class WorkerSlot {
                 write.bytes().release();
             }
         }
-        channels.stream()
+        Stream.concat(channels.stream(), expected.stream())
                 .filter(Channel::isOpen)
                 .forEach(channel -> channel.unsafe().closeForcibly());
     }

@@ -43,7 +43,7 @@ class HttpConnectionTest {
         var parts = new HttpConnection.Parts(
                 new HalfClose(),
                 new RequestDecoder(pool),
-                new Allowance(pool, pool.beside()),
+                new Allowance(pool, pool.beside(), _ -> true),
                 new AnswerWriter(channel, pool, dispatcher::explain),
                 new HttpClients(new Activity(new SystemClock())).add(channel));
         channel.pipeline().addFirst(parts.halfClose()).addLast(new HttpConnection(channel, parts, dispatcher, null));

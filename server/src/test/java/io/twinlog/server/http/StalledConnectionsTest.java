@@ -47,7 +47,7 @@ class StalledConnectionsTest {
     void connect() {
         budget.results().newAccount().add(budget.results().capacityBytes());
         RequestDecoder decoder = new RequestDecoder(budget.bodies());
-        Allowance room = new Allowance(budget.bodies(), budget.largeBody());
+        Allowance room = new Allowance(budget.bodies(), budget.largeBody(), _ -> true);
         stalled.add(channel, decoder, new RequestCollector(decoder, room, _ -> {}), writer);
         answer();
     }

@@ -38,9 +38,16 @@ class MemoryBudgetTest {
                 .withMessageContaining("only " + availableMib + " MiB");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1024, 145", "1536, 576", "2048, 1006", "2560, 1251"})
+    void theTablesOfANewClusterLeaveAnEighthOfTheContainerFree(long availableMib, long tableMib) {
+        assertThat(MemoryBudget.within(availableMib << 20, null).cautiousTableBytes() >> 20)
+                .isEqualTo(tableMib);
+    }
+
     @Test
     @KnownBug(journal = "a-node-can-pass-its-memory", failsWith = "what full tables leave of the container")
-    void theDefaultLeavesSomeOfItsContainerFree() {
+    void soDoThoseOfAnUpgradedOne() {
         long limit = 2L << 30;
 
         assertThat(limit - MemoryBudget.within(limit, null).totalBytes())

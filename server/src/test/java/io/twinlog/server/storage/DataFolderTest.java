@@ -38,6 +38,24 @@ class DataFolderTest {
     }
 
     @Test
+    void onlyOneThatBeganEmptyIsKnownToInheritNothing() throws IOException {
+        try (DataFolder folder = DataFolder.lock(data.resolve("new"))) {
+            folder.claimFor("n1", List.of("n1=a:1"));
+            Files.createDirectory(folder.path().resolve(StoreKind.LOG.label()));
+            folder.claimFor("n1", List.of("n1=a:1"));
+            assertThat(folder.mayBeInherited()).isFalse();
+            folder.endRestore();
+            folder.claimFor("n1", List.of("n1=a:1"));
+            assertThat(folder.mayBeInherited()).as("after a restore").isTrue();
+        }
+        try (DataFolder folder = DataFolder.lock(data.resolve("old"))) {
+            Files.write(folder.path().resolve("seat"), List.of("n1", "n1=a:1"));
+            folder.claimFor("n1", List.of("n1=a:1"));
+            assertThat(folder.mayBeInherited()).isTrue();
+        }
+    }
+
+    @Test
     void aNewOneIsItsOwnersAlone() throws IOException {
         try (DataFolder folder = DataFolder.lock(data.resolve("new"))) {
             assertThat(Files.getPosixFilePermissions(folder.path()))

@@ -2,11 +2,14 @@ package io.twinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.twinlog.node.leader.EngineSettings;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.node.sessions.WorkerGroup;
+import io.twinlog.ports.Authenticator;
 import io.twinlog.ports.Clock;
 import io.twinlog.ports.HeapGauge;
 import io.twinlog.transactions.admission.HeapBudget;
@@ -67,5 +70,23 @@ class WorkerSlotTest implements Clock {
 
     private static long usedBytes(UnpooledByteBufAllocator buffers) {
         return buffers.metric().usedDirectMemory() + buffers.metric().usedHeapMemory();
+    }
+
+    @Test
+    void aNewSocketThatWasOnItsWayAsTheNodeStoppedIsClosedAndKeepsNoBuffer() {
+        try (Loop stopped = new Loop("stopped", _ -> {})) {
+            WorkerSlot slot = new WorkerSlot(new CarrierThread(stopped, () -> {}));
+            EmbeddedChannel socket = new EmbeddedChannel();
+            ClientChannel client = new ClientChannel(socket, slot);
+            socket.pipeline().addLast(client);
+            client.moveToWorker(Authenticator.OPEN, new ReadSizes());
+            ByteBuf firstBytes = Unpooled.buffer().writeLong(1);
+            socket.pipeline().fireChannelRead(firstBytes);
+
+            slot.closeStranded();
+
+            assertThat(firstBytes.refCnt()).isZero();
+            assertThat(socket.isOpen()).isFalse();
+        }
     }
 }

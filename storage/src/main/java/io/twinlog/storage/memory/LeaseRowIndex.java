@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For each lease, the addresses of the rows that one thread has written under it. A write appends one, and a delete is only
- * counted, so threads share nothing here. A row list that fills up drops the addresses that no longer hold a row of its
+ * counted, so threads share nothing here unless they meet many thousands of leases. A row list that fills up drops the addresses that no longer hold a row of its
  * lease, and grows only if most still do. The {@link LeaseWeeder} does that for the lists that are no longer written to.
  *
  * <p>A lease with a large share of all rows is <i>unlisted</i> and costs nothing more. When it ends, a
@@ -48,12 +48,15 @@ final class LeaseRowIndex {
     private static final int UNLISTED_SLOT_BITS = 7;
     private static final int MOST_WAITING = 64;
     private static final int GONE_PER_REPORT = 1024;
+    /** A thread's map then takes 256 KiB of the heap. It leaves further leases to the sole owner's, which the threads use in turn. */
+    private static final int MOST_OF_A_THREAD = 12_000;
+
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
     private final TableSet set;
     private final Allocator allocator;
 
-    /** Each thread has one, on the heap. At this load the most leases take 2 MiB, and at the usual one twice that. */
+    /** It is on the heap. The most leases take 4 MiB. */
     private final Long2LongHashMap blocks = new Long2LongHashMap(8, 0.8f, NONE);
 
     /** Some of the leases that are unlisted in that map. Most rows are of such a lease, and need no more than a look here. */
@@ -101,7 +104,7 @@ final class LeaseRowIndex {
         countGone(leaseBefore);
         if (mayBeListed(lease)) {
             if (waitingCount == waitingLeases.length) {
-                addWaitingOf(this);
+                addWaitingOf(this, allocator);
             }
             waitingLeases[waitingCount] = lease;
             waitingAddresses[waitingCount++] = tagged(row);
@@ -160,7 +163,7 @@ final class LeaseRowIndex {
     }
 
     /** Adds the rows that have been enrolled with these row lists or others. Among many leases each row list is a cache miss, and here those overlap. */
-    void addWaitingOf(LeaseRowIndex source) {
+    void addWaitingOf(LeaseRowIndex source, Allocator caller) {
         int count = source.waitingCount;
         source.waitingCount = 0;
         for (int i = 0; i < count; i++) {
@@ -174,11 +177,22 @@ final class LeaseRowIndex {
             sum += found[i] > 0 ? Memory.getLong(cell(found[i], Block.valueLength(found[i]))) : 0;
         }
         Touches.keep((int) sum);
+        LeaseRowIndex shared = set.ownersAllocator.leaseRows;
         for (int i = 0; i < count; i++) {
-            if (found[i] != UNLISTED) {
-                add(source.waitingLeases[i], source.waitingAddresses[i]);
+            long lease = source.waitingLeases[i];
+            if (found[i] == UNLISTED) {
+                unlisted[slotOf(lease)] = lease;
+            } else if (found[i] != NONE || blocks.size() < MOST_OF_A_THREAD || equals(shared)) {
+                add(lease, source.waitingAddresses[i], caller);
             } else {
-                unlisted[slotOf(source.waitingLeases[i])] = source.waitingLeases[i];
+                source.waitingLeases[source.waitingCount] = lease;
+                source.waitingAddresses[source.waitingCount++] = source.waitingAddresses[i];
+            }
+        }
+        if (source.waitingCount > 0) {
+            // The sole owner does not work while any thread writes.
+            synchronized (shared) {
+                shared.addWaitingOf(source, caller);
             }
         }
     }
@@ -255,7 +269,7 @@ final class LeaseRowIndex {
         }
     }
 
-    private void add(long lease, long address) {
+    private void add(long lease, long address, Allocator caller) {
         int part = 0;
         long rowList = blocks.get(name(lease, 0));
         if (rowList == UNLISTED) {
@@ -266,36 +280,36 @@ final class LeaseRowIndex {
             rowList = blocks.get(name(lease, part));
         }
         if (rowList == NONE) {
-            rowList = create(name(lease, part), FEWEST_ADDRESSES, allocator);
+            rowList = create(name(lease, part), FEWEST_ADDRESSES, caller);
         }
         int count = Block.valueLength(rowList);
         if (count < capacity(rowList)) {
             Memory.putLong(cell(rowList, count), address);
             setCount(rowList, count + 1);
         } else {
-            renew(lease, part, rowList, address);
+            renew(lease, part, rowList, address, caller);
         }
     }
 
     /** Replaces a full row list with one that has its live addresses, one more, and room. */
-    private void renew(long lease, int part, long full, long address) {
+    private void renew(long lease, int part, long full, long address, Allocator caller) {
         int count = weed(full, lease, address);
         int wanted = roomFor(count);
         long rows = part == 0 ? count : (long) count * PARTS;
         if ((part > 0 && wanted > MOST_ADDRESSES)
                 || (rows >= UNLISTED_ROWS && rows * UNLISTED_DIVISOR >= set.totalRows())) {
-            forget(lease, allocator);
+            forget(lease, caller);
             blocks.put(name(lease, 0), UNLISTED);
             return;
         }
-        free(full, allocator);
+        free(full, caller);
         if (wanted <= MOST_ADDRESSES) {
-            fill(create(name(lease, part), wanted, allocator), kept, count);
+            fill(create(name(lease, part), wanted, caller), kept, count);
             return;
         }
         blocks.put(name(lease, 0), SPLIT);
         for (long live : Arrays.copyOf(kept, count)) {
-            add(lease, live);
+            add(lease, live, caller);
         }
     }
 

@@ -175,7 +175,7 @@ final class TableSet {
     /** The sole owner calls this before it looks at any row list. */
     private void completeLeaseRows() {
         for (Allocator allocator : allocators) {
-            ownersAllocator.leaseRows.addWaitingOf(allocator.leaseRows);
+            ownersAllocator.leaseRows.addWaitingOf(allocator.leaseRows, ownersAllocator);
         }
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Limits;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Map;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseRowIndexTest {
+    private static final int WITH_RESERVE = Limits.LEASES + Limits.LEASES / 4;
+
     private final MemoryStore store = new MemoryStore(1);
     private final MemoryTable host = store.createOrdered();
     private final MemoryTable table = store.createHashed();
@@ -66,21 +69,49 @@ class LeaseRowIndexTest {
 
     /** A lock manager has such a map for each worker, and none is paid for from a pool. */
     @Test
-    void theMostLeasesTakeTwoMegabytesOfTheHeapForEachThread() {
+    void theMostLeasesTakeLittleOfTheHeapHoweverManyThreadsUseThem() {
         MemoryMXBean heap = ManagementFactory.getMemoryMXBean();
         heap.gc();
         long before = heap.getHeapMemoryUsage().getUsed();
         for (int thread = 0; thread < 8; thread++) {
             TableAccess access = store.newAccess(TableAccess.Mode.LATCHING);
-            for (int lease = 1; lease <= Limits.LEASES; lease++) {
+            for (int lease = 1; lease <= WITH_RESERVE; lease++) {
                 byte[] value = new ByteSink().writeVarLong(lease).toByteArray();
-                access.put(table, keyOf(thread * Limits.LEASES + lease), value, 0, value.length, new ByteSink());
+                access.put(table, keyOf(thread * WITH_RESERVE + lease), value, 0, value.length, new ByteSink());
                 access.releaseLatches();
             }
         }
 
         heap.gc();
-        assertThat(heap.getHeapMemoryUsage().getUsed() - before).isLessThan(8 * (3 << 20));
+        assertThat(heap.getHeapMemoryUsage().getUsed() - before).isLessThan(10 << 20);
+    }
+
+    @Test
+    void threadsThatShareTheListsOfManyLeasesLoseNoRow() {
+        int leases = 30_000;
+        int writers = 4;
+        Executor threads = task -> Thread.ofPlatform().start(task);
+        IntStream.range(0, writers)
+                .mapToObj(thread -> CompletableFuture.runAsync(
+                        () -> {
+                            TableAccess access = store.newAccess(TableAccess.Mode.LATCHING);
+                            for (int row = 0; row < 3 * leases; row++) {
+                                put(access, writers * row + thread, 1 + row % leases, 10);
+                            }
+                        },
+                        threads))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        for (long lease = 1; lease <= leases; lease++) {
+            Set<ByteBuffer> keys = new HashSet<>();
+            assertThat(store.visitRowsOf(lease, (_, key, _) -> {
+                        keys.add(ByteBuffer.wrap(key));
+                        return true;
+                    }))
+                    .isTrue();
+            assertThat(keys).hasSize(3 * writers);
+        }
     }
 
     @Test

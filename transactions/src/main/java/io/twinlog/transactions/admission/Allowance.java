@@ -1,5 +1,7 @@
 package io.twinlog.transactions.admission;
 
+import java.util.function.LongPredicate;
+
 /**
  * Room for one thing whose size is known before it arrives: from a pool if it fits there, and otherwise in turn, under
  * a permit. What the permit lets in takes nothing from the pool, so it holds up no small caller. One thread uses it.
@@ -11,9 +13,11 @@ public final class Allowance {
     private final MemoryPool pool;
     private final MemoryPool.Account account;
     private final Permit.Place line;
+    private final LongPredicate heapHasRoom;
     private boolean permitted;
 
-    public Allowance(MemoryPool pool, Permit oversize) {
+    public Allowance(MemoryPool pool, Permit oversize, LongPredicate heapHasRoom) {
+        this.heapHasRoom = heapHasRoom;
         this.pool = pool;
         this.account = pool.newAccount();
         this.line = oversize.newPlace();
@@ -25,12 +29,13 @@ public final class Allowance {
         if (permitted || more <= 0) {
             return true;
         }
-        if (bytes <= pool.grainBytes() || more + Math.min(bytes, MOST_LEFT_BYTES) <= pool.freeBytes()) {
+        if (bytes <= pool.grainBytes()
+                || (more + Math.min(bytes, MOST_LEFT_BYTES) <= pool.freeBytes() && heapHasRoom.test(more))) {
             account.add(more);
             line.leave();
             return true;
         }
-        permitted = line.ask();
+        permitted = line.ask() && heapHasRoom.test(more);
         return permitted;
     }
 

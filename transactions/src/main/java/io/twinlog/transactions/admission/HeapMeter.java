@@ -3,6 +3,7 @@ package io.twinlog.transactions.admission;
 import io.twinlog.ports.HeapGauge;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
+import java.util.function.LongSupplier;
 
 /**
  * One worker's guard against what the {@link HeapBudget} fails to count. It measures what a run allocates, and notices when the
@@ -21,7 +22,11 @@ public final class HeapMeter {
     /** The heap is looked at each time that the thread has allocated this much, and a run that took less is never refused. */
     private static final long LOOK_BYTES = 1 << 20;
 
+    /** A buffer that grows exists twice for a moment, and the new one is a quarter larger. */
+    private static final int FOURTHS_TO_GROW = 5;
+
     private final HeapGauge gauge;
+    private final LongSupplier promised;
     private final Runnable relief;
     private long lastReading;
     private long readingAtLook;
@@ -30,9 +35,15 @@ public final class HeapMeter {
     private long allowance;
     private boolean exempt;
     private int ticks;
+    private long nextLookAtSize;
+    private long ownPromise;
 
-    /** @param relief drops what is only a cache */
-    public HeapMeter(HeapGauge gauge, Runnable relief) {
+    /**
+     * @param promised what the heap must take later, and can no longer refuse
+     * @param relief drops what is only a cache
+     */
+    public HeapMeter(HeapGauge gauge, LongSupplier promised, Runnable relief) {
+        this.promised = promised;
         this.gauge = gauge;
         this.relief = relief;
     }
@@ -61,12 +72,25 @@ public final class HeapMeter {
      * A run or a compilation begins. It is also charged with the short ones since the last reading.
      *
      * @param ownWork whether it is the store's own, which is never stopped
+     * @param promisedBytes the part of what is promised that is this run's own
      */
-    public void begin(long allowanceBytes, boolean ownWork) {
+    public void begin(long allowanceBytes, boolean ownWork, long promisedBytes) {
         readingAtBegin = lastReading;
         allowance = allowanceBytes;
         exempt = ownWork;
         ticks = 0;
+        nextLookAtSize = LOOK_BYTES;
+        ownPromise = promisedBytes;
+    }
+
+    /** One of the run's buffers has this size. Throws a {@link Failure} unless it could grow, since that takes a single allocation. */
+    public void expectGrowthOf(long bytes) {
+        if (bytes >= nextLookAtSize && !exempt) {
+            nextLookAtSize = bytes + LOOK_BYTES / 2;
+            if (!gauge.hasRoomFor(bytes / 4 * FOURTHS_TO_GROW + promised.getAsLong() - ownPromise)) {
+                throw NEARLY_FULL;
+            }
+        }
     }
 
     /**

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * published commit gives the exact rows once the recent writes are laid over it.
  */
 public final class DiskRows implements PublishedRows, AutoCloseable {
+    private static final byte[] NO_KEY = {};
+
     /** Recent writes are kept this long after they reach the store, for the sake of fetches that began before. */
     private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -190,6 +192,8 @@ public final class DiskRows implements PublishedRows, AutoCloseable {
                 absentKeys.follow(key, writes);
             }
         }
+        // Or it would keep the whole commit on the heap.
+        written.set(NO_KEY, 0, 0, RowKey.UNHASHED);
         shareBudget();
     }
 

@@ -62,7 +62,7 @@ public final class DirectWorkspace extends WritingWorkspace {
 
     /** For the loop, which runs nothing of a caller's. */
     public DirectWorkspace(MemoryState state, TableAccess access, DiskRows.Reader diskRows, LockTable locks) {
-        this(state, access, diskRows, new HeapMeter(HeapGauge.NONE, () -> {}), locks);
+        this(state, access, diskRows, new HeapMeter(HeapGauge.NONE, () -> 0, () -> {}), locks);
     }
 
     public DirectWorkspace(

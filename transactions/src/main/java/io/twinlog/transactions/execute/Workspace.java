@@ -139,6 +139,7 @@ public class Workspace {
         if (bytes > allowance) {
             exceedAllowance();
         }
+        heap.expectGrowthOf(bytes);
     }
 
     /** Throws a {@link Failure} unless a request that names an epoch names this one. */

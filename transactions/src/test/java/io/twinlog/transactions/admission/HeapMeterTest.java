@@ -21,7 +21,7 @@ class HeapMeterTest implements HeapGauge {
 
     @Test
     void noticesAFullHeapAfterAMoveToAThreadThatHasAllocatedLess() {
-        HeapMeter meter = new HeapMeter(this, () -> {});
+        HeapMeter meter = new HeapMeter(this, () -> 0, () -> {});
         allocatedOnThread = 100L << 30;
         var _ = meter.read();
 

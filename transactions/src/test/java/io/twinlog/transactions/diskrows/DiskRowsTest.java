@@ -14,6 +14,7 @@ import io.twinlog.transactions.commit.TestThreads;
 import io.twinlog.transactions.state.DiskKeys;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.Writes;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -332,5 +333,20 @@ class DiskRowsTest {
 
     private static byte[] key(long number) {
         return Keys.encode(List.of(Value.of(number)));
+    }
+
+    @Test
+    void aPublishedCommitLeavesTheHeap() {
+        try (DiskRows rows = new DiskRows(safepoint, 1, 1 << 20, 1 << 20)) {
+            ByteSink writes = new ByteSink();
+            Writes.append(writes, TABLE, key(1), new byte[1], null);
+            WeakReference<byte[]> commit = new WeakReference<>(writes.array());
+            rows.publish(safepoint.stopWorkers(), 1, new Writes(new ByteSource(writes.array(), 0, writes.size())));
+            writes.clear(0);
+
+            System.gc();
+
+            assertThat(commit.get()).isNull();
+        }
     }
 }

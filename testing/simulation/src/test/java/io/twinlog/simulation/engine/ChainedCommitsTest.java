@@ -7,6 +7,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Scan;
@@ -232,6 +233,22 @@ class ChainedCommitsTest extends EngineScenario {
         hangFlushes(0);
         assertOneOrder();
         cluster.await("the watch has caught up", () -> onDisk.size() == versions.size());
+    }
+
+    @Test
+    @KnownBug(journal = "a-moved-chain-and-its-watcher-disagree", failsWith = "gaps")
+    void aWatchOfAMemoryTableWouldNeedNoGapOnHungDisks() {
+        List<WatchEvent> events = new ArrayList<>();
+        await(db.watchAsync(MEMORY, List.of(), null, events::add));
+        hangTheDisksUnderAChain();
+        cluster.runFor(1500 * MILLISECOND);
+        hangFlushes(0);
+        assertOneOrder();
+
+        assertThat(events)
+                .filteredOn(WatchEvent.Gap.class::isInstance)
+                .as("gaps")
+                .isEmpty();
     }
 
     @Test

@@ -140,12 +140,22 @@ class CollapseTest extends EngineScenario {
     /** The backlog could be served within its timeouts, but every later call would wait behind it. */
     @Test
     void allIsNormalASecondAfterAnOverloadOfTwiceThePeak() {
+        assertNormalASecondAfterTwiceThePeak(8);
+    }
+
+    @Test
+    @KnownBug(journal = "a-backlog-outlasts-its-overload", failsWith = "the slowest call afterwards")
+    void soItIsAfterAShortOne() {
+        assertNormalASecondAfterTwiceThePeak(2);
+    }
+
+    private void assertNormalASecondAfterTwiceThePeak(int seconds) {
         kind = Kind.MEMORY_WRITES;
         clients = many(6, number -> connect(number).withTimeout(Duration.ofSeconds(10)));
         cluster.nodes().forEach(node -> node.setNanosPerRow(8 * MICROSECOND));
         double peak = peakPerSecond();
-        offer(2 * peak, 8);
-        assertThat(answered / 8.0).as("the rate in the overload").isGreaterThan(0.9 * peak);
+        offer(2 * peak, seconds);
+        assertThat((double) answered / seconds).as("the rate in the overload").isGreaterThan(0.9 * peak);
         offer(peak / 3, 1);
         countedFrom = cluster.world().now();
         slowestNanos = failed = 0;

@@ -39,6 +39,7 @@ class HeapGuardsTest extends EngineScenario {
     private long bytesPerReading;
     private boolean nearlyFull;
     private long roomBytes = Long.MAX_VALUE;
+    private long freeBytes = Long.MAX_VALUE;
 
     @BeforeEach
     void fitGauges() {
@@ -58,6 +59,11 @@ class HeapGuardsTest extends EngineScenario {
                     @Override
                     public boolean hasRoomFor(long bytes) {
                         return !nearlyFull && bytes <= roomBytes;
+                    }
+
+                    @Override
+                    public boolean canHold(long bytes) {
+                        return bytes <= freeBytes;
                     }
                 }));
         reset();
@@ -131,6 +137,33 @@ class HeapGuardsTest extends EngineScenario {
 
         assertThat(List.of(count(MEMORY, "a"), count(DISK, "a"))).containsOnly(1L);
         assertNothingIsLocked();
+    }
+
+    @Test
+    void aRunStopsBeforeItsResultOutgrowsTheFreeHeap() {
+        Twinlog client = connectWithoutRetries();
+        await(client.runAsync(writes(1)));
+        Steps read = steps(steps -> steps.get(MEMORY, id(numbered(0))));
+        roomBytes = MEGABYTE;
+
+        assertFails(client.runAsync(read), ErrorCode.OVERLOADED, FULL);
+
+        roomBytes = 2 * MEGABYTE;
+        await(client.runAsync(read));
+    }
+
+    @Test
+    void aLargeFrameIsNotReadUntilTheHeapCanHoldIt() {
+        Twinlog other = connectWithoutRetries();
+        freeBytes = 2 * MEGABYTE;
+
+        var large = db.runAsync(writes(3));
+
+        assertWaits(large);
+        await(other.runAsync(writes(1)));
+        freeBytes = 4 * MEGABYTE;
+        await(large);
+        assertThat(count(MEMORY, "a")).isEqualTo(2);
     }
 
     @Test

@@ -1,20 +1,26 @@
 package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.Columns.with;
+import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
+import io.twinlog.client.Scan;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.protocol.Reply;
 import io.twinlog.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,21 +213,53 @@ class HungDiskTest extends EngineScenario {
         assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
     }
 
-    @Test
-    @KnownBug(journal = "memory-calls-wait-behind-a-hung-disks-backlog", failsWith = "the memory call's wait")
-    void andABurstOfWideOnes() {
-        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(FOR_EVER, true)));
-        var _ = many(
-                400,
-                call -> db.runAsync(steps(steps -> many(
-                        200,
-                        row -> steps.put(DISK, id(numbered(200 * call + row))).quiet()))));
-        cluster.runFor(100 * MILLISECOND);
+    @ParameterizedTest
+    @CsvSource({"false,true", "true,true", "false,false"})
+    void andABurstOfWideOnes(boolean deletes, boolean readsHangToo) {
+        create(diskTable("pairs").key("id", STRING).key("number", INT64));
+        IntFunction<Steps> puts = call -> steps(steps -> many(
+                200,
+                row -> steps.put("pairs", id(numbered(call)).and("number", row)).quiet()));
+        IntFunction<Steps> delete = call -> steps(steps -> steps.deletePrefix("pairs", id(numbered(call))));
+        await(allOf(many(deletes ? 400 : 0, call -> db.runAsync(puts.apply(call)))));
+        // A call that misses the cache is refused while the reads hang. No other may be.
+        Twinlog client = (readsHangToo ? db : connectWithoutRetries()).withTimeout(Duration.ofMinutes(1));
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(FOR_EVER, readsHangToo)));
+        var burst = allOf(many(400, call -> client.runAsync((deletes ? delete : puts).apply(call))));
+        cluster.runFor(500 * MILLISECOND);
         long start = cluster.world().now();
 
-        await(increment(db, "free", MEMORY));
+        await(increment(client, "free", MEMORY));
 
         hangFlushes(0);
         assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
+        await(burst);
+        assertThat(await(db.reads().countAsync(Scan.of("pairs")))).isEqualTo(deletes ? 0 : 80_000);
+    }
+
+    @Test
+    void aWriteThatIsHeldBehindThemIsRefusedByItsDeadlineAndNeverRuns() {
+        cluster.nodes().forEach(node -> node.disks().forEach(disk -> disk.hang(FOR_EVER, true)));
+        RawSession client = new RawSession(cluster, manager()).attach(77);
+        for (int call = 0; call < 400; call++) {
+            int first = 200 * call;
+            client.send(client.call(
+                    60_000,
+                    steps(steps -> many(
+                            200,
+                            row -> steps.put(DISK, id(numbered(first + row))).quiet()))));
+        }
+        long start = cluster.world().now();
+
+        Reply late = client.ask(client.call(500, steps(steps -> steps.put(DISK, row("late", 1)))));
+
+        assertThat(cluster.world().now() - start).isLessThan(600 * MILLISECOND);
+        assertThat(late)
+                .isInstanceOfSatisfying(
+                        Reply.Failed.class,
+                        failed -> assertThat(failed.message()).contains("before it could run"));
+        hangFlushes(0);
+        cluster.runFor(10 * SECOND);
+        assertThat(count(DISK, "late")).isZero();
     }
 }

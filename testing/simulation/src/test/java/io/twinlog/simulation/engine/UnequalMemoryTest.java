@@ -59,6 +59,37 @@ class UnequalMemoryTest extends EngineScenario {
         fillTo(LARGE);
     }
 
+    private static void makeCautious(SimulatedNode node) {
+        node.setSettings(
+                new NodeSettings(node.settings().cluster(), sharing(LARGE).growingTo(SMALL)));
+    }
+
+    @Test
+    void cautiousSeatsKeepTheTablesSmall() {
+        cluster.nodes().forEach(UnequalMemoryTest::makeCautious);
+        reset();
+
+        fillTo(SMALL);
+
+        assertFails(CompletableFuture.allOf(put(-1), put(-2)), ErrorCode.MEMORY_FULL, Long.toString(SMALL));
+    }
+
+    @Test
+    void theyTakeUpTheLimitOfAnOlderClusterThoughTheyReplaceEverySeat() {
+        fillTo(3 * SMALL);
+        for (SimulatedNode node : cluster.nodes()) {
+            node.kill();
+            makeCautious(node);
+            node.start();
+            cluster.awaitReady(cluster.nodes());
+            await(put(-1 - cluster.nodes().indexOf(node)));
+        }
+
+        fillTo(LARGE);
+
+        assertThat(status(manager()).memoryLimitBytes()).isEqualTo(LARGE);
+    }
+
     @Test
     void theLockManagerKeepsToTheSmallestLimitAndStatusShowsIt() {
         SimulatedNode small = restartWithLittle(follower());
