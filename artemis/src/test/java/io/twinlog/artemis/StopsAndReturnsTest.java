@@ -168,7 +168,7 @@ class StopsAndReturnsTest extends MovingDevice {
         assertThat(undelivered()).isEmpty();
         home.server().stop();
         home.server().start();
-        assertThat(StoredSession.of(home.server(), id)).isEmpty();
+        await(() -> StoredSession.of(home.server(), id).isEmpty());
     }
 
     @Test
@@ -305,7 +305,8 @@ class StopsAndReturnsTest extends MovingDevice {
         scaleDown();
         home = away;
         BroughtSessions brought = storeAtHome().shelf.brought();
-        await(() -> brought.has(id) || StoredSession.of(home.server(), id).isPresent());
+        await(() -> brought.has(id)
+                || queues().stream().anyMatch(own -> !QueueGates.isMadeByAPeer(home.server(), own.getQueueConfiguration())));
         await(() -> fleet.db
                 .get("fleet_sessions", with("client", id))
                 .filter(row -> row.getString("current").contains(nameOf(home)))
