@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 final class BroughtSessions {
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Twinlog takes a longer list for the beginning of a whole one, and awaits the rest. */
     private static final int IDS_AT_ONCE = 64;
 
     /** @param queues the names of those that are no group's. Artemis makes only the ones that have messages */
@@ -168,10 +167,7 @@ final class BroughtSessions {
                 retired.endIfShutForGood(queue);
             }
         }
-        List<String> clientIds = List.copyOf(arrived.keySet());
-        for (int first = 0; first < clientIds.size(); first += IDS_AT_ONCE) {
-            audit.list(clientIds.subList(first, Math.min(first + IDS_AT_ONCE, clientIds.size())), false, this::stampOf);
-        }
+        audit.add(List.copyOf(arrived.keySet()), this::stampOf);
         review();
     }
 

@@ -306,11 +306,15 @@ class StopsAndReturnsTest extends MovingDevice {
         home = away;
         BroughtSessions brought = storeAtHome().shelf.brought();
         await(() -> brought.has(id)
-                || queues().stream().anyMatch(own -> !QueueGates.isMadeByAPeer(home.server(), own.getQueueConfiguration())));
-        await(() -> fleet.db
-                .get("fleet_sessions", with("client", id))
-                .filter(row -> row.getString("current").contains(nameOf(home)))
-                .isPresent());
+                || queues().stream()
+                        .anyMatch(own -> !QueueGates.isMadeByAPeer(home.server(), own.getQueueConfiguration())));
+        await(this::isOnRecord);
+        assertThat(fleet.db
+                        .get("fleet_sessions", with("client", ""))
+                        .map(row -> row.getString("current"))
+                        .orElse(""))
+                .as("the brokers that are listing their sessions")
+                .doesNotContain(nameOf(home));
         var unused = new SessionStores(fleet.db, "fleet").forget(leaving);
     }
 
@@ -545,8 +549,12 @@ class StopsAndReturnsTest extends MovingDevice {
         auditUntil(() -> !isOnRecord());
     }
 
+    /** For the home. The row may also name a broker of another test, which was stopped before it had listed its sessions. */
     private boolean isOnRecord() {
-        return fleet.db.get("fleet_sessions", with("client", id)).isPresent();
+        return fleet.db
+                .get("fleet_sessions", with("client", id))
+                .filter(row -> List.of(row.getString("current").split(",")).contains(nameOf(home)))
+                .isPresent();
     }
 
     private void auditUntil(BooleanSupplier holds) throws Exception {

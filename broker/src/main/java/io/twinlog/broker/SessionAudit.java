@@ -227,7 +227,20 @@ public final class SessionAudit {
         list(clientIds, isComplete, clientId -> null);
     }
 
-    /** The same, for a broker that keeps stamps. They say whose the sessions are. */
+    /** Records sessions that the broker has got from another. Unlike a list, it says nothing of its other sessions. It blocks. */
+    public void add(List<String> clientIds, Function<String, @Nullable String> stampOf) throws InterruptedException {
+        List<String> keys = keysAmong(clientIds);
+        var unused = CallersThread.await(
+                thread -> audited.correct(rows(), keys, witness(clientId -> true, stampOf), thread));
+    }
+
+    private static List<String> keysAmong(List<String> clientIds) {
+        return clientIds.stream()
+                .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
+                .toList();
+    }
+
+    /** Like {@link #list(List, boolean)}, for a broker that keeps stamps. They say whose the sessions are. */
     public void list(List<String> clientIds, boolean isComplete, Function<String, @Nullable String> stampOf) {
         var unused = broker.db().threads().await(() -> listAsync(clientIds, isComplete, stampOf));
     }
@@ -257,9 +270,7 @@ public final class SessionAudit {
             Function<String, @Nullable String> stampOf,
             Executor thread) {
         Witness present = witness(clientId -> true, stampOf);
-        List<String> keys = clientIds.stream()
-                .filter(clientId -> !clientId.equals(ANY_CLIENT) && Rows.fitsAKey(clientId))
-                .toList();
+        List<String> keys = keysAmong(clientIds);
         SessionStores stores = new SessionStores(rows.db(), tables);
         return when(!isComplete && keys.isEmpty(), () -> stores.noteUnlisted(broker.name()))
                 .thenCompose(noted -> when(
