@@ -4,10 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,11 +119,7 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
     }
 
     private static long droppedColumns(Table table) {
-        return droppedSlots(table).count();
-    }
-
-    private static IntStream droppedSlots(Table table) {
-        return IntStream.range(0, table.slotCount()).filter(table::isDropped);
+        return table.droppedSlots().cardinality();
     }
 
     private static boolean quotesWhatIsGone(StepResult step, @Nullable Table now) {
@@ -142,15 +140,20 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
     /**
      * The column as a caller may see it now. Dropped columns are blank, and all results are withheld if any are rows of a table that has
      * been dropped, or come from one that the caller may not read.
+     *
+     * @param onParts hears how many steps and rows there are to go through
      */
-    public static byte[] redact(byte[] kept, Schema schema, Predicate<String> mayRead) {
+    public static byte[] redact(byte[] kept, Schema schema, Predicate<String> mayRead, IntConsumer onParts) {
         if (kept.length <= Version.BYTES) {
             return kept;
         }
         ByteSink out = new ByteSink(kept.length).writeRaw(kept, 0, Version.BYTES);
         try {
             List<StepResult> steps = Results.read(Arrays.copyOfRange(kept, Version.BYTES, kept.length));
+            onParts.accept(steps.size());
             Map<Integer, Long> indexed = indexedSlotsIn(steps);
+            Map<Integer, Long> checksums = new HashMap<>();
+            Map<Integer, Long> droppedBits = new HashMap<>();
             Iterator<Long> ofEnds = steps.stream()
                     .filter(step ->
                             step.step() == TABLE_STEP && step instanceof StepResult.Tally && tableIdOf(step) == 0)
@@ -160,12 +163,21 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
                     return withheld(kept);
-                } else if (hasLostItsNames(step, schema) || quotesWhatIsGone(step, table)) {
+                } else if (hasLostItsNames(step, schema, checksums) || quotesWhatIsGone(step, table)) {
                     return withheld(kept);
                 }
                 long slots =
                         hasEnd(step) && ofEnds.hasNext() ? ofEnds.next() : indexed.getOrDefault(tableIdOf(step), -1L);
-                Results.write(out, table == null ? step : withoutDropped(step, table, slots));
+                if (step instanceof StepResult.Rows page) {
+                    onParts.accept(page.rows().size());
+                }
+                boolean hidesEnd = table != null
+                        && hasEnd(step)
+                        && (slots
+                                        & droppedBits.computeIfAbsent(
+                                                table.id(), id -> bitsOf(table.droppedSlots().stream())))
+                                != 0;
+                Results.write(out, table == null ? step : withoutDropped(step, table, hidesEnd));
             }
             return out.toByteArray();
         } catch (MalformedException | IndexOutOfBoundsException notResults) {
@@ -185,12 +197,12 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return slots;
     }
 
-    private static boolean hasLostItsNames(StepResult step, Schema schema) {
+    private static boolean hasLostItsNames(StepResult step, Schema schema, Map<Integer, Long> checksums) {
         Table now = step.step() == TABLE_STEP ? schema.withId(tableIdOf(step)) : null;
         return now != null
                 && step instanceof StepResult.Tally then
                 && then.last() == null
-                && then.count() != checksumOfNames(now);
+                && then.count() != checksums.computeIfAbsent(now.id(), id -> checksumOfNames(now));
     }
 
     private static long checksumOfNames(Table table) {
@@ -205,7 +217,7 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
         return new ByteSink().writeRaw(kept, 0, Version.BYTES).toByteArrayWith(WITHHELD);
     }
 
-    private static StepResult withoutDropped(StepResult step, Table table, long indexedThen) {
+    private static StepResult withoutDropped(StepResult step, Table table, boolean hidesEnd) {
         if (step instanceof StepResult.OneRow one && one.row() != null) {
             return new StepResult.OneRow(one.step(), one.tableId(), withoutDropped(one.row(), table));
         } else if (step instanceof StepResult.Rows page) {
@@ -216,17 +228,17 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
                     page.tableId(),
                     rows,
                     page.more(),
-                    withoutDropped(page.last(), table, indexedThen),
+                    withoutDropped(page.last(), table, hidesEnd),
                     page.chosen());
         } else if (step instanceof StepResult.Tally tally) {
             return new StepResult.Tally(
-                    tally.step(), tally.tableId(), tally.count(), withoutDropped(tally.last(), table, indexedThen));
+                    tally.step(), tally.tableId(), tally.count(), withoutDropped(tally.last(), table, hidesEnd));
         }
         return step;
     }
 
-    private static byte @Nullable [] withoutDropped(byte @Nullable [] last, Table table, long indexedThen) {
-        return last != null && (bitsOf(droppedSlots(table)) & indexedThen) != 0 ? keyOf(last, table) : last;
+    private static byte @Nullable [] withoutDropped(byte @Nullable [] last, Table table, boolean hidesEnd) {
+        return last != null && hidesEnd ? keyOf(last, table) : last;
     }
 
     /** A count ends at a row's key, or at an index's entry, which has the indexed values before that key. */

@@ -15,6 +15,7 @@ import java.util.List;
  */
 public final class Keys {
     private static final byte ESCAPED_ZERO = (byte) 0xFF;
+    private static final long ESCAPED_ZEROS = 0xFF00FF00FF00FF00L;
     private static final byte END = 1;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -88,13 +89,40 @@ public final class Keys {
             default -> {
                 int end = Values.end(value, offset);
                 int at = Values.contentStart(value, offset);
-                for (int zero = nextZero(value, at, end); zero < end; zero = nextZero(value, at, end)) {
-                    key.writeRaw(value, at, zero + 1 - at).writeByte(ESCAPED_ZERO);
-                    at = zero + 1;
+                int zero = nextZero(value, at, end);
+                key.writeRaw(value, at, zero - at);
+                if (zero < end) {
+                    escape(value, zero, end, key);
                 }
-                key.writeRaw(value, at, end - at).writeByte(0).writeByte(END);
+                key.writeByte(0).writeByte(END);
             }
         }
+    }
+
+    /** A search and a copy for each zero would make a key of zeros hundreds of times as dear as another. */
+    private static void escape(byte[] value, int from, int end, ByteSink key) {
+        int next = key.reserve(end - from + countZeros(value, from, end) + 1);
+        byte[] to = key.array();
+        for (int at = from; at < end; ) {
+            int stop = Math.min(at + Long.BYTES, end);
+            long word = stop - at == Long.BYTES ? (long) WORDS.get(value, at) : 1;
+            if (word == 0) {
+                WORDS.set(to, next, ESCAPED_ZEROS);
+                WORDS.set(to, next + Long.BYTES, ESCAPED_ZEROS);
+                next += 2 * Long.BYTES;
+            } else if (zerosIn(word) == 0) {
+                WORDS.set(to, next, word);
+                next += Long.BYTES;
+            } else {
+                for (; at < stop; at++) {
+                    to[next] = value[at];
+                    to[next + 1] = ESCAPED_ZERO;
+                    next += 1 + oneIfZero(value[at]);
+                }
+            }
+            at = stop;
+        }
+        key.truncate(next);
     }
 
     /**
@@ -150,17 +178,22 @@ public final class Keys {
     }
 
     private static void unescape(byte[] key, int start, int end, ByteSink value) {
-        int length = end - start;
-        for (int at = nextZero(key, start, end); at < end; at = nextZero(key, at + 2, end)) {
-            length--;
-        }
+        int zero = nextZero(key, start, end);
+        int length = end - start - countZeros(key, zero, end);
         value.writeVarLong(length);
-        int at = start;
-        for (int zero = nextZero(key, at, end); zero < end; zero = nextZero(key, at, end)) {
-            value.writeRaw(key, at, zero + 1 - at);
-            at = zero + 2;
+        int valueEnd = value.size() + length;
+        value.writeRaw(key, start, zero - start);
+        if (zero < end) {
+            // An escape is written too, and then overwritten.
+            int next = value.reserve(valueEnd - value.size() + 2);
+            byte[] to = value.array();
+            for (int at = zero, isEscape = 0; at < end; at++) {
+                to[next] = key[at];
+                next += 1 - isEscape;
+                isEscape = oneIfZero(key[at]);
+            }
+            value.truncate(valueEnd);
         }
-        value.writeRaw(key, at, end - at);
     }
 
     /** Where the key column of this number starts, counting from zero. */
@@ -183,10 +216,20 @@ public final class Keys {
             return Values.end(key, offset);
         }
         int zero = nextZero(key, offset + 1, key.length);
-        while (key[zero + 1] != END) {
-            zero = nextZero(key, zero + 2, key.length);
+        return key[zero + 1] == END ? zero + 2 : textEnd(key, zero + 2);
+    }
+
+    /** Looks for both bytes that end a text at once, so that escaped zeros cost nothing. */
+    private static int textEnd(byte[] key, int from) {
+        int at = from;
+        while (at < key.length - Long.BYTES
+                && zerosIn((long) WORDS.get(key, at) | ((long) WORDS.get(key, at + 1) ^ LOW_BITS)) == 0) {
+            at += Long.BYTES;
         }
-        return zero + 2;
+        while (key[at] != 0 || key[at + 1] != END) {
+            at++;
+        }
+        return at + 2;
     }
 
     /** A bound above every key that starts with these whole columns, and below every other greater key. */
@@ -199,6 +242,27 @@ public final class Keys {
     /** The least bound above this key. */
     public static byte[] successor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
+    }
+
+    private static int countZeros(byte[] array, int from, int end) {
+        int zeros = 0;
+        int at = from;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            zeros += Long.bitCount(zerosIn((long) WORDS.get(array, at)));
+        }
+        for (; at < end; at++) {
+            zeros += oneIfZero(array[at]);
+        }
+        return zeros;
+    }
+
+    /** The high bit of each byte that is zero, and no other bit. */
+    private static long zerosIn(long word) {
+        return ~(((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS;
+    }
+
+    private static int oneIfZero(byte b) {
+        return ((b & 0xFF) - 1) >>> 31;
     }
 
     /** Eight bytes at a time: keys are built several times in every transaction. */

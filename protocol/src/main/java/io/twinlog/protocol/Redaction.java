@@ -1,5 +1,6 @@
 package io.twinlog.protocol;
 
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +22,12 @@ public final class Redaction {
 
     /** @param mayRead whether the caller may read the table of a name */
     public static byte[] apply(Table table, byte[] value, Schema schema, Predicate<String> mayRead) {
+        return apply(table, value, schema, mayRead, parts -> {});
+    }
+
+    /** @param onParts hears how many steps and rows of kept results there are to go through */
+    public static byte[] apply(
+            Table table, byte[] value, Schema schema, Predicate<String> mayRead, IntConsumer onParts) {
         byte[] row = withoutDropped(table, value);
         int at = KeyedRequests.isTable(table.name()) ? StoredRow.columnStartIfAny(row, 0, row.length, RESULTS) : -1;
         if (at < 0 || !(Values.read(new ByteSource(row, at, row.length - at)) instanceof Value.Bytes kept)) {
@@ -28,7 +35,7 @@ public final class Redaction {
         }
         int end = Values.end(row, at);
         ByteSink out = new ByteSink(row.length).writeRaw(row, 0, at);
-        byte[] shown = KeptResults.redact(kept.value(), schema, mayRead);
+        byte[] shown = KeptResults.redact(kept.value(), schema, mayRead, onParts);
         Values.write(Value.of(shown), out);
         int error = KeptResults.isWithheld(shown) ? StoredRow.columnStartIfAny(row, 0, row.length, ERROR) : -1;
         if (error >= 0 && row[error] != Values.NULL) {
@@ -41,7 +48,8 @@ public final class Redaction {
 
     static byte[] withoutDropped(Table table, byte[] value) {
         int at = StoredRow.columnStart(value, 0, 0);
-        ByteSink out = new ByteSink(value.length).writeRaw(value, 0, at);
+        ByteSink out = new ByteSink(value.length);
+        int copied = 0;
         for (int slot = table.keyColumns(); at < value.length; slot++) {
             int end = Values.end(value, at);
             if (end <= at || end > value.length) {
@@ -49,12 +57,11 @@ public final class Redaction {
                 throw new MalformedException("a value passes the end of its row");
             }
             if (slot < table.slotCount() && table.isDropped(slot)) {
-                out.writeByte(Values.NULL);
-            } else {
-                out.writeRaw(value, at, end - at);
+                out.writeRaw(value, copied, at - copied).writeByte(Values.NULL);
+                copied = end;
             }
             at = end;
         }
-        return out.toByteArray();
+        return out.writeRaw(value, copied, at - copied).toByteArray();
     }
 }

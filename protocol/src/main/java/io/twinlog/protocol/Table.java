@@ -219,6 +219,11 @@ public final class Table {
         return dropped.get(slot);
     }
 
+    /** The set is shared, and must not be changed. */
+    BitSet droppedSlots() {
+        return dropped;
+    }
+
     public Value defaultAt(int slot) {
         return isAdded(slot) ? layout.defaults().get(slot - created.columns().size()) : Value.NULL;
     }

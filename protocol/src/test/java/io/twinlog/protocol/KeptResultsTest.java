@@ -44,7 +44,7 @@ class KeptResultsTest {
                 .writeRaw(new byte[Version.BYTES])
                 .writeRaw(results.toByteArray())
                 .toByteArrayWith(tablesAsOfRelease06(results.toByteArray(), keptTables));
-        byte[] shown = KeptResults.redact(kept, Schema.ofOnly(List.of(now)), table -> true);
+        byte[] shown = KeptResults.redact(kept, Schema.ofOnly(List.of(now)), table -> true, parts -> {});
         return Keys.decode(((StepResult.Tally) KeptResults.read(shown).steps().get(0)).last());
     }
 
@@ -68,7 +68,7 @@ class KeptResultsTest {
         ByteSink kept = new ByteSink().writeRaw(new byte[Version.BYTES]);
         Results.beginRow(kept, 0, TABLE.id()).writeBytes(new byte[0]).writeBytes(value);
         Schema schema = new Schema(1, TABLE.id() + 1, List.of(TABLE));
-        assertThat(KeptResults.read(KeptResults.redact(kept.toByteArray(), schema, table -> true))
+        assertThat(KeptResults.read(KeptResults.redact(kept.toByteArray(), schema, table -> true, parts -> {}))
                         .steps())
                 .isNull();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -43,6 +44,29 @@ class KeysTest {
         List<Value> columns = List.of(
                 Value.of(bytes), Value.NULL, Value.of(number), Value.of("a\0é"), Value.of(real + 0.0), Value.of(flag));
         assertThat(Keys.decode(Keys.encode(columns))).isEqualTo(columns);
+    }
+
+    @Test
+    void zerosAreEscapedAlikeHoweverManyAndWhereverTheyAre() {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] others = {1, 2, (byte) 0x80, (byte) 0xFF};
+        for (int round = 0; round < 20_000; round++) {
+            byte[] bytes = new byte[random.nextInt(70)];
+            int zerosInTen = random.nextInt(11);
+            ByteSink expected = new ByteSink().writeByte(Values.BYTES);
+            for (int i = 0; i < bytes.length; i++) {
+                bytes[i] = random.nextInt(10) < zerosInTen ? 0 : others[random.nextInt(others.length)];
+                expected.writeRaw(bytes[i] == 0 ? new byte[] {0, (byte) 0xFF} : new byte[] {bytes[i]});
+            }
+            byte[] column = expected.writeByte(0).writeByte(1).toByteArray();
+            List<Value> twice = List.of(Value.of(bytes), Value.of(bytes));
+
+            byte[] key = Keys.encode(twice);
+
+            assertThat(key).isEqualTo(expected.toByteArrayWith(column));
+            assertThat(Keys.columnEnd(key, 0)).isEqualTo(column.length);
+            assertThat(Keys.decode(key)).isEqualTo(twice);
+        }
     }
 
     @Property(seed = "4")

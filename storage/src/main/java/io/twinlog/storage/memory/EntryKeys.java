@@ -2,6 +2,7 @@ package io.twinlog.storage.memory;
 
 import io.twinlog.protocol.ByteSink;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** The keys of one row's entries, one for each index of its table. */
@@ -9,6 +10,7 @@ final class EntryKeys {
     private static final int KEPT_BYTES = 256 << 10;
 
     private final RowKey current = new RowKey();
+    private final RowColumns row = new RowColumns();
     private ByteSink bytes = new ByteSink();
 
     /** Key {@code i} lies from element {@code i} to the next. */
@@ -34,9 +36,10 @@ final class EntryKeys {
             bytes = new ByteSink();
         }
         bytes.truncate(0);
+        row.set(key.array(), key.offset(), value, valueOffset, valueLength);
         for (int i = 0; i < indexes.length; i++) {
             if (valueLength != MemoryTable.ABSENT && (leftOut.isEmpty() || !leftOut.contains(indexes[i].entries()))) {
-                indexes[i].columns().append(key.array(), key.offset(), value, valueOffset, valueLength, bytes);
+                indexes[i].columns().append(row, bytes);
                 if (bytes.size() > bounds[i]) {
                     bytes.writeRaw(key.array(), key.offset(), key.length());
                 }
@@ -46,6 +49,25 @@ final class EntryKeys {
             }
             bounds[i + 1] = bytes.size();
         }
+        row.release(KEPT_BYTES);
+    }
+
+    /** True only if the value at the end of the sink has the same entries as the other. It derives none. */
+    boolean wouldStay(
+            SecondaryIndex[] indexes, RowKey key, ByteSink old, int oldAt, byte[] value, int offset, int length) {
+        int columns = 0;
+        for (SecondaryIndex index : indexes) {
+            columns = Math.max(columns, index.columns().valueColumns());
+        }
+        BitSet changed = row.set(key.array(), key.offset(), old.array(), oldAt, old.size() - oldAt)
+                .changesIn(value, offset, length, columns);
+        row.release(KEPT_BYTES);
+        for (SecondaryIndex index : indexes) {
+            if (index.columns().readsAny(changed)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean has(int index) {

@@ -85,11 +85,14 @@ final class EntryPrefetcher {
         SecondaryIndex[] indexes = table.secondaries;
         oldValue.truncate(0);
         int oldLength = access.peek(table, write.key, oldValue);
-        before.derive(indexes, write.key, oldValue.array(), 0, oldLength);
-        after.derive(indexes, write.key, write.value, write.offset, write.length);
-        if (oldLength == write.length && before.isSame(after, indexes)) {
+        if (oldLength == write.length
+                && (oldLength < 0
+                        || before.wouldStay(
+                                indexes, write.key, oldValue, 0, write.value, write.offset, write.length))) {
             return;
         }
+        before.derive(indexes, write.key, oldValue.array(), 0, oldLength);
+        after.derive(indexes, write.key, write.value, write.offset, write.length);
         for (int i = 0; i < indexes.length; i++) {
             if (before.has(i) && !before.isSameAt(i, after)) {
                 note(indexes[i], before.get(i), access.peekedRow);

@@ -77,13 +77,15 @@ final class IndexKeeper {
         int oldLength = oldRow == 0 ? ABSENT : old.size() - oldAt;
         long added = 0;
         SecondaryIndex[] indexes = table.secondaries;
-        before.derive(indexes, key, old.array(), oldAt, oldLength);
-        after.derive(indexes, leftOut, key, value, offset, length);
-        if (mayStay
-                && oldRow != 0
-                && length != ABSENT
-                && RowLayout.keepsItsEnd(key.length(), oldLength, length)
-                && before.isSame(after, indexes)) {
+        boolean fits =
+                mayStay && oldRow != 0 && length != ABSENT && RowLayout.keepsItsEnd(key.length(), oldLength, length);
+        boolean stays = fits && leftOut.isEmpty() && before.wouldStay(indexes, key, old, oldAt, value, offset, length);
+        if (!stays) {
+            before.derive(indexes, key, old.array(), oldAt, oldLength);
+            after.derive(indexes, leftOut, key, value, offset, length);
+            stays = fits && before.isSame(after, indexes);
+        }
+        if (stays) {
             added = RowHash.of(
                     keyHash,
                     RowLayout.mayHoldEntries(oldRow)

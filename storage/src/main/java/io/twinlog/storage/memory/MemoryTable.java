@@ -204,7 +204,8 @@ public final class MemoryTable {
         return sole.scanHashes(this, firstHash, endHash, after, visitor) == TableAccess.ENDED;
     }
 
-    int hashOf(RowKey key) {
+    /** A scan of a whole hashed table goes by this, and then by the key. */
+    public int hashOf(RowKey key) {
         return key.hash() == RowKey.UNHASHED ? hash(key.array(), key.offset(), key.length()) : key.hash();
     }
 

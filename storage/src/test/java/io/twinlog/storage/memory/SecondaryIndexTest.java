@@ -188,7 +188,7 @@ class SecondaryIndexTest {
     void anEntryIsNeverSaidToBeAloneIfAnotherHasItsColumns(int columnBytes) {
         MemoryTable table = store.createHashed();
         MemoryTable index = store.createIndex(
-                table, (_, _, value, offset, _, out) -> out.writeRaw(value, offset, columnBytes), MAX_ENTRY_BYTES);
+                table, (row, out) -> out.writeRaw(row.value(), row.valueOffset(), columnBytes), MAX_ENTRY_BYTES);
         SplittableRandom random = new SplittableRandom(1);
         Set<Integer> taken = new HashSet<>();
         int recognised = 0;
@@ -214,7 +214,7 @@ class SecondaryIndexTest {
         long plain = bytesOfRows(store.createHashed(), count);
         MemoryTable indexed = store.createHashed();
         var _ = store.createIndex(
-                indexed, (_, _, value, offset, _, out) -> out.writeRaw(value, offset, 1 + Long.BYTES), MAX_ENTRY_BYTES);
+                indexed, (row, out) -> out.writeRaw(row.value(), row.valueOffset(), 1 + Long.BYTES), MAX_ENTRY_BYTES);
 
         assertThat((bytesOfRows(indexed, count) - plain) / count).isLessThanOrEqualTo(24 + Long.BYTES);
     }
@@ -268,15 +268,16 @@ class SecondaryIndexTest {
         return value;
     }
 
-    private static void name(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
-        int at = valueOffset;
+    private static void name(RowColumns row, ByteSink out) {
+        byte[] value = row.value();
+        int at = row.valueOffset();
         do {
             out.writeByte(value[++at]);
         } while (value[at] != 0);
     }
 
-    private static void digit(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
-        out.writeByte(key[keyOffset + "key/".length()]);
+    private static void digit(RowColumns row, ByteSink out) {
+        out.writeByte(row.key()[row.keyOffset() + "key/".length()]);
     }
 
     private void assertEntries(MemoryTable index, IndexColumns columns) {
@@ -284,7 +285,7 @@ class SecondaryIndexTest {
         rows.forEach((name, value) -> {
             byte[] key = keyOf(name).array();
             ByteSink entry = new ByteSink();
-            columns.append(key, 0, value, 0, value.length, entry);
+            columns.append(new RowColumns().set(key, 0, value, 0, value.length), entry);
             if (entry.writeRaw(key).size() <= MAX_ENTRY_BYTES) {
                 expected.add(HexFormat.of().formatHex(entry.toByteArray()));
                 assertThat(index.get(new RowKey(entry.toByteArray()), new ByteSink()))

@@ -3,6 +3,7 @@ package io.twinlog.transactions.diskrows;
 import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ public final class RowChanges {
     /** @param descending whether the source and the cursor both go from the highest key down */
     public static boolean scan(Source source, Cursor changes, boolean descending, Predicate<StoredRow> consumer) {
         int direction = descending ? -1 : 1;
+        return scan(source, changes, (change, row) -> direction * Arrays.compareUnsigned(change, row), consumer);
+    }
+
+    /** @param order that of the source and the cursor. It is given the key of the cursor's last change, and then a row's */
+    public static boolean scan(Source source, Cursor changes, Comparator<byte[]> order, Predicate<StoredRow> consumer) {
         var merge = new Predicate<StoredRow>() {
             @Nullable
             Change change = changes.after(null);
@@ -77,7 +83,7 @@ public final class RowChanges {
             @Override
             public boolean test(StoredRow row) {
                 boolean replaced = false;
-                while (change != null && direction * Arrays.compareUnsigned(change.key(), row.key()) <= 0) {
+                while (change != null && order.compare(change.key(), row.key()) <= 0) {
                     replaced = Arrays.equals(change.key(), row.key());
                     if (!emitChange()) {
                         return false;

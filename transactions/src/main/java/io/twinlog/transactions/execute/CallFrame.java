@@ -38,6 +38,9 @@ public final class CallFrame implements Operation {
     /** The keys of one program that can be remembered. */
     static final int MEMOS = 16;
 
+    /** What a step or a row among kept results counts as when they are redacted. It may be stored in a few bytes. */
+    private static final int KEPT_PART_BYTES = 32;
+
     final ByteSink memory;
 
     /** The offset of the literals of the filter that is running. */
@@ -192,7 +195,11 @@ public final class CallFrame implements Operation {
     /** A stored row's value as this caller may see it. */
     byte[] redact(Table table, byte[] value, Workspace workspace) {
         workspace.spendBytes(value.length);
-        return Redaction.apply(table, value, workspace.schema(), caller::mayRead);
+        return Redaction.apply(table, value, workspace.schema(), caller::mayRead, this::countKeptParts);
+    }
+
+    private void countKeptParts(int parts) {
+        examine(KEPT_PART_BYTES * parts);
     }
 
     /** Null unless the key is built. */
@@ -232,6 +239,9 @@ public final class CallFrame implements Operation {
     }
 
     RowKey rememberKey(int memo, ByteSink built, int start, int hash) {
+        if (memo == NO_MEMO && runningIn != null) {
+            runningIn.spendBytes(built.size() - (long) start);
+        }
         RowKey key = memo == NO_MEMO ? null : keys[memo];
         key = (key != null ? key : new RowKey()).set(built.array(), start, built.size() - start, hash);
         if (memo != NO_MEMO) {

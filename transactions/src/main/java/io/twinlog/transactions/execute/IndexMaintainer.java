@@ -8,12 +8,14 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.storage.memory.RowColumns;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.transactions.state.IndexedColumns;
 import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.Writes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class IndexMaintainer {
 
     private final Table table;
     private final Kept[] kept;
+    private final int valueColumns;
 
     IndexMaintainer(Table table) {
         this.table = table;
@@ -36,6 +39,10 @@ final class IndexMaintainer {
                 .filter(index -> index.state() != Index.State.FAILED)
                 .map(index -> new Kept(index, TableRef.of(table, index), new IndexedColumns(table, index)))
                 .toArray(Kept[]::new);
+        this.valueColumns = Arrays.stream(kept)
+                .mapToInt(index -> index.columns.valueColumns())
+                .max()
+                .orElse(0);
     }
 
     boolean isEmpty() {
@@ -48,11 +55,21 @@ final class IndexMaintainer {
      * @param oldLength {@link Writes#NONE} if there was no row
      */
     void update(Workspace workspace, RowKey key, byte[] old, int oldAt, int oldLength, @Nullable ByteSink value) {
+        if (isEmpty()) {
+            return;
+        }
+        RowColumns oldRow = read(key, old, oldAt, oldLength, workspace.oldColumns);
+        RowColumns newRow = value == null ? null : read(key, value.array(), 0, value.size(), workspace.newColumns);
+        BitSet changed =
+                oldRow == null || value == null ? null : oldRow.changesIn(value.array(), 0, value.size(), valueColumns);
         for (Kept index : kept) {
-            ByteSink before = entry(index, key, old, oldAt, oldLength, workspace.oldEntry);
-            ByteSink after = value == null
-                    ? entry(index, key, old, 0, Writes.NONE, workspace.newEntry)
-                    : entry(index, key, value.array(), 0, value.size(), workspace.newEntry);
+            if (changed != null && !index.columns.readsAny(changed)) {
+                // A memory table may still have to move the entry along with its row.
+                workspace.spendBytes(index.entries.onDisk() ? 0 : Math.min(key.length() + oldLength, Limits.KEY_BYTES));
+                continue;
+            }
+            ByteSink before = entry(index, key, oldRow, workspace.oldEntry);
+            ByteSink after = entry(index, key, newRow, workspace.newEntry);
             if (Arrays.equals(before.array(), 0, before.size(), after.array(), 0, after.size())) {
                 continue;
             }
@@ -72,18 +89,24 @@ final class IndexMaintainer {
 
     /** A hint that a delete of this row would wait for a lock on one of its entries, such as a count takes. */
     boolean seemsLocked(DirectWorkspace workspace, RowKey key) {
-        ByteSink row = workspace.foundRow;
+        RowColumns row = null;
         for (Kept index : kept) {
             if (!index.index.isForExpiry() && workspace.mayHaveLocks(index.entries)) {
-                row.clear();
-                int length = workspace.get(TableRef.of(table), key, false, row);
-                ByteSink entry = entry(index, key, row.array(), 0, length, workspace.oldEntry);
+                row = row != null ? row : fetch(workspace, key);
+                ByteSink entry = entry(index, key, row, workspace.oldEntry);
                 if (entry.size() > 0 && workspace.seemsLocked(index.entries, entry.array(), entry.size())) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private @Nullable RowColumns fetch(Workspace workspace, RowKey key) {
+        ByteSink value = workspace.foundRow;
+        value.clear();
+        int length = workspace.get(TableRef.of(table), key, false, value);
+        return read(key, value.array(), 0, length, workspace.oldColumns);
     }
 
     /** For rows that are older than the index. They may have their entries already. */
@@ -95,8 +118,9 @@ final class IndexMaintainer {
         KeyList entries = workspace.foundKeys;
         entries.clear();
         for (StoredRow row : rows) {
-            ByteSink entry =
-                    entry(index, new RowKey(row.key()), row.value(), 0, row.value().length, workspace.newEntry);
+            RowKey key = new RowKey(row.key());
+            RowColumns columns = read(key, row.value(), 0, row.value().length, workspace.newColumns);
+            ByteSink entry = entry(index, key, columns, workspace.newEntry);
             checkSize(entry);
             entries.add(entry.array(), 0, entry.size());
         }
@@ -116,11 +140,16 @@ final class IndexMaintainer {
         }
     }
 
+    /** Null if there is no row. */
+    private static @Nullable RowColumns read(RowKey key, byte[] value, int valueAt, int valueLength, RowColumns into) {
+        return valueLength == Writes.NONE ? null : into.set(key.array(), key.offset(), value, valueAt, valueLength);
+    }
+
     /** Leaves the sink empty if there is no row, or if the index leaves it out. */
-    private static ByteSink entry(Kept index, RowKey key, byte[] value, int valueAt, int valueLength, ByteSink out) {
+    private static ByteSink entry(Kept index, RowKey key, @Nullable RowColumns row, ByteSink out) {
         out.clear();
-        if (valueLength != Writes.NONE) {
-            index.columns.append(key.array(), key.offset(), value, valueAt, valueLength, out);
+        if (row != null) {
+            index.columns.append(row, out);
         }
         return out.size() == 0 ? out : out.writeRaw(key.array(), key.offset(), key.length());
     }

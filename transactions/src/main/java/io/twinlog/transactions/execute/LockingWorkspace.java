@@ -1,7 +1,6 @@
 package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.KeyedRequests;
@@ -9,6 +8,7 @@ import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
+import io.twinlog.storage.memory.MemoryTable;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.TableAccess;
 import io.twinlog.transactions.admission.HeapMeter;
@@ -25,6 +25,7 @@ import io.twinlog.transactions.state.TableRef;
 import io.twinlog.transactions.state.Writes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,25 @@ import org.jspecify.annotations.Nullable;
  * A run only notes the locks that it needs. Its latches, and holding off safepoints, keep what it read still until it {@link #takeLocks takes} them.
  */
 public final class LockingWorkspace extends WritingWorkspace {
-    /** @param original the row before the transaction; an empty stand-in if it was overwritten unread */
-    private record Pending(byte @Nullable [] value, byte @Nullable [] original) {}
+    private static final class Pending {
+        final byte @Nullable [] value;
+
+        /** The row before the transaction; an empty stand-in if it was overwritten unread. */
+        final byte @Nullable [] original;
+
+        private int hash = RowKey.UNHASHED;
+
+        Pending(byte @Nullable [] value, byte @Nullable [] original) {
+            this.value = value;
+            this.original = original;
+        }
+
+        /** A long key is hashed once, however many scans meet it. */
+        int hashIn(MemoryTable rows, byte[] key) {
+            hash = hash == RowKey.UNHASHED ? rows.hashOf(new RowKey(key)) : hash;
+            return hash;
+        }
+    }
 
     private record Overwritten(
             NavigableMap<byte[], Pending> rows,
@@ -325,7 +343,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         NavigableMap<byte[], Pending> own = pendingIn(table);
         own = to == null ? own.tailMap(range.from(), true) : own.subMap(range.from(), true, to, false);
         boolean complete = range.inHashOrder()
-                ? scanInHashOrder(table, own, source(table, range, rows, forWrite), notingEnd)
+                ? scanInHashOrder(table, range, source(table, range, rows, forWrite), notingEnd)
                 : RowChanges.scan(
                         source(table, range, rows, forWrite),
                         changesIn(range.descending() ? own.descendingMap() : own),
@@ -342,37 +360,26 @@ public final class LockingWorkspace extends WritingWorkspace {
         }
     }
 
+    /** A scan takes its changes one after another, so no key needs a search. */
     private RowChanges.Cursor changesIn(NavigableMap<byte[], Pending> own) {
-        return after -> {
-            Map.Entry<byte[], Pending> next = after == null ? own.firstEntry() : own.higherEntry(after);
-            return next == null ? null : new RowChanges.Change(next.getKey(), read(next.getValue()));
-        };
+        Iterator<Map.Entry<byte[], Pending>> rest = own.entrySet().iterator();
+        return _ -> rest.hasNext() ? read(rest.next()) : null;
     }
 
-    private byte @Nullable [] read(Pending own) {
-        countRead(lengthOf(own.value));
-        return own.value;
+    private RowChanges.Change read(Map.Entry<byte[], Pending> own) {
+        countRead(lengthOf(own.getValue().value));
+        return new RowChanges.Change(own.getKey(), own.getValue().value);
     }
 
-    /** Only the table knows where a key falls in hash order, so the private rows are put in for the length of the scan. */
     private boolean scanInHashOrder(
-            TableRef table, Map<byte[], Pending> own, RowChanges.Source source, Predicate<StoredRow> consumer) {
-        own.values().forEach(this::read);
-        ByteSink undo = new ByteSink();
-        ByteSink images = new ByteSink();
-        try {
-            own.forEach((key, write) -> {
-                byte[] value = write.value == null ? key : write.value;
-                unlatched(tables.write(access, table.id(), new RowKey(key), value, 0, lengthOf(write.value), undo));
-                Writes.append(images, table, key, null, null);
-            });
-            return source.scan(consumer);
-        } finally {
-            tables.undo(
-                    access,
-                    List.of(new Writes(new ByteSource(images.toByteArray()))),
-                    new ByteSource(undo.toByteArray()));
+            TableRef table, KeyRange range, RowChanges.Source source, Predicate<StoredRow> consumer) {
+        tables.quarantine().check(table);
+        MemoryTable rows = tables.table(table.id());
+        HashOrderedChanges changes = new HashOrderedChanges(rows, range.after());
+        for (Map.Entry<byte[], Pending> own : pendingIn(table).entrySet()) {
+            changes.add(read(own), own.getValue().hashIn(rows, own.getKey()));
         }
+        return changes.scanOver(source, consumer);
     }
 
     @Override

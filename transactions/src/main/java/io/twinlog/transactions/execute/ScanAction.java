@@ -56,8 +56,13 @@ record ScanAction(
         } else if (chosen != null) {
             // The last row may not show the columns of the order.
             ByteSink position = new ByteSink();
-            complete =
-                    visit(bounds.range(frame), workspace, limit, Limits.SCAN_BYTES, position, noting(position, page));
+            complete = visit(
+                    bounds.range(frame),
+                    workspace,
+                    limit,
+                    Limits.SCAN_BYTES,
+                    position,
+                    noting(position, workspace, page));
             last = complete ? null : position.toByteArray();
         } else {
             complete = visit(bounds.range(frame), workspace, limit, Limits.SCAN_BYTES, null, page);
@@ -81,18 +86,20 @@ record ScanAction(
                 && (!test.passes(frame, workspace, row, keyLength, valueLength, onFilled)
                         || visitor.visit(row, keyLength, valueLength));
         ByteSink last = new ByteSink();
-        return visit(range, workspace, mostRows, mostBytes, last, noting(last, testing)) ? null : last.toByteArray();
+        return visit(range, workspace, mostRows, mostBytes, last, noting(last, workspace, testing))
+                ? null
+                : last.toByteArray();
     }
 
     /** Keeps the position of the last row that the visitor has taken. */
-    private RowVisitor noting(ByteSink position, RowVisitor visitor) {
+    private RowVisitor noting(ByteSink position, Workspace workspace, RowVisitor visitor) {
         return (row, keyLength, valueLength) -> {
             if (!visitor.visit(row, keyLength, valueLength)) {
                 return false;
             }
             position.truncate(0);
             if (indexed != null) {
-                indexed.append(row, 0, row, keyLength, valueLength, position);
+                indexed.append(workspace.oldColumns.set(row, 0, row, keyLength, valueLength), position);
             }
             position.writeRaw(row, 0, keyLength);
             return true;

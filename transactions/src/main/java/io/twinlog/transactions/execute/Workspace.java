@@ -10,6 +10,7 @@ import io.twinlog.protocol.Sieve;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
 import io.twinlog.storage.memory.MemoryTable;
+import io.twinlog.storage.memory.RowColumns;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.RowVisitor;
 import io.twinlog.storage.memory.TableAccess;
@@ -78,6 +79,8 @@ public class Workspace {
     final ByteSink foundRow = new ByteSink(0);
     final ByteSink oldEntry = new ByteSink(0);
     final ByteSink newEntry = new ByteSink(0);
+    final RowColumns oldColumns = new RowColumns();
+    final RowColumns newColumns = new RowColumns();
     final KeyList foundKeys = new KeyList();
 
     private List<FetchRequest> missed = new ArrayList<>();
@@ -204,6 +207,7 @@ public class Workspace {
         oldEntry.clear(keptBytes);
         newEntry.clear(keptBytes);
         foundKeys.shrink(keptBytes);
+        spendBytes(oldColumns.release(keptBytes) + newColumns.release(keptBytes));
     }
 
     void begin() {}

@@ -3,15 +3,18 @@ package io.twinlog.transactions.state;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.Keys;
-import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Values;
 import io.twinlog.storage.memory.IndexColumns;
+import io.twinlog.storage.memory.RowColumns;
+import java.util.BitSet;
 
 /** The columns of a row that one index is sorted by. An entry's key is these, encoded as a key, and then the row's key. */
 public final class IndexedColumns implements IndexColumns {
     private final int[] slots;
     private final int keyColumns;
+    private final int firstValueColumn;
+    private final int valueColumns;
     private final boolean leavesOutNulls;
     private final Table table;
 
@@ -19,30 +22,58 @@ public final class IndexedColumns implements IndexColumns {
         this.slots =
                 index.definition().columns().stream().mapToInt(table::slotOf).toArray();
         this.keyColumns = table.keyColumns();
+        int first = Integer.MAX_VALUE;
+        int end = 0;
+        for (int slot : slots) {
+            if (slot >= keyColumns) {
+                first = Math.min(first, slot - keyColumns);
+                end = Math.max(end, slot - keyColumns + 1);
+            }
+        }
+        this.firstValueColumn = first;
+        this.valueColumns = end;
         this.leavesOutNulls = index.isForExpiry();
         this.table = table;
     }
 
-    /** Appends the columns of the row whose key and value start at these offsets. */
     @Override
-    public void append(byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
-        for (int i = 0; i < slots.length; i++) {
-            int slot = slots[i];
-            if (slot < keyColumns) {
-                int at = skipColumns(key, keyOffset, slot);
-                out.writeRaw(key, at, Keys.columnEnd(key, at) - at);
+    public void append(RowColumns row, ByteSink out) {
+        for (int slot : slots) {
+            int column = slot - keyColumns;
+            if (column < 0) {
+                row.appendKeyColumn(slot, out);
+            } else if (leavesOutNulls && row.isNull(column)) {
+                return;
+            } else if (row.has(column)) {
+                row.appendColumn(column, out);
             } else {
-                int at = StoredRow.columnStartIfAny(value, valueOffset, valueLength, slot - keyColumns);
-                if (!leavesOutNulls || (at >= 0 && value[at] != Values.NULL)) {
-                    Keys.append(at < 0 ? table.encodedDefaultAt(slot) : value, Math.max(at, 0), out);
-                }
+                Keys.append(table.encodedDefaultAt(slot), 0, out);
             }
         }
     }
 
+    @Override
+    public int valueColumns() {
+        return valueColumns;
+    }
+
+    @Override
+    public boolean readsAny(BitSet changed) {
+        int first = changed.nextSetBit(firstValueColumn);
+        if (first < 0 || first >= valueColumns) {
+            return false;
+        }
+        for (int slot : slots) {
+            if (slot >= keyColumns && changed.get(slot - keyColumns)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Where the row's key starts in the entry that is at this offset. */
     public int rowKeyStart(byte[] entry, int offset) {
-        return skipColumns(entry, offset, slots.length);
+        return Keys.columnStart(entry, offset, slots.length);
     }
 
     /** Whether any indexed column is null in the entry that starts the array. */
@@ -53,13 +84,5 @@ public final class IndexedColumns implements IndexColumns {
             }
         }
         return false;
-    }
-
-    private static int skipColumns(byte[] key, int offset, int columns) {
-        int at = offset;
-        for (int i = 0; i < columns; i++) {
-            at = Keys.columnEnd(key, at);
-        }
-        return at;
     }
 }

@@ -1,12 +1,11 @@
 package io.twinlog.measure.tables;
 
 import io.twinlog.protocol.ByteSink;
-import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
-import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Values;
 import io.twinlog.storage.memory.MemoryStore;
 import io.twinlog.storage.memory.MemoryTable;
+import io.twinlog.storage.memory.RowColumns;
 import io.twinlog.storage.memory.RowKey;
 import io.twinlog.storage.memory.TableAccess;
 import java.lang.management.ManagementFactory;
@@ -75,9 +74,10 @@ public final class UpkeepBenchmark implements Callable<Integer> {
         }
     }
 
-    private static void appendGroup(
-            byte[] key, int keyOffset, byte[] value, int valueOffset, int valueLength, ByteSink out) {
-        Keys.append(value, StoredRow.columnStart(value, valueOffset, 0), out);
+    private static void appendGroup(RowColumns row, ByteSink out) {
+        if (row.has(0)) {
+            row.appendColumn(0, out);
+        }
     }
 
     private double nanosPerWrite(MemoryTable table, TableAccess access, int batches) {

@@ -20,7 +20,7 @@ class BrokenTablesTest extends EngineScenario {
         var _ = tables.store(engine.stopWorkers())
                 .createIndex(
                         tables.table(id),
-                        (_, _, _, _, _, _) -> {
+                        (_, _) -> {
                             throw new IllegalStateException("the index is broken");
                         },
                         100);
