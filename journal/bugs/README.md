@@ -29,6 +29,8 @@ A bug that touches several parts stands under one of them.
 | [A seat that restarts quickly is compared a minute late](a-short-restart-is-compared-late.md) | Fixed |
 | [A bad block with the last rows kept the tables from opening](opening-the-tables-reads-their-last-row.md) | Fixed |
 | [A broken copy of the disk tables began again from nothing](a-broken-copy-of-a-long-change-log-begins-again.md) | Fixed |
+| [A backup over TLS ran at 14 MB a second](a-backup-over-tls-is-slow.md) | Fixed |
+| [`verify` said nothing for minutes](verify-says-nothing.md) | Fixed |
 | [The disk log took up to twice its documented size](the-log-passes-its-documented-size.md) | Fixed |
 | [A cluster goes on with an address that it has not recorded](an-unfinished-move-is-not-recorded.md) | Fixed |
 | [A cluster whose disks were mostly blank named no way out](a-blank-majority-names-no-command.md) | Fixed |

@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.command.Progress;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import io.twinlog.server.json.Json;
@@ -23,7 +24,10 @@ final class VerifyCommand extends ClientCommand {
     @Override
     int run(Twinlog db) {
         Operator operator = new Operator(db);
-        VerifyReport report = (trusted == null ? operator.verify() : operator.verifyTrusting(trusted)).join();
+        VerifyReport report;
+        try (Progress _ = new Progress(() -> "the nodes are reading their tables")) {
+            report = (trusted == null ? operator.verify() : operator.verifyTrusting(trusted)).join();
+        }
         report(Records.json(report), tables(report) + "\n\n" + nodes(report));
         return switch (report.outcome()) {
             case SAME -> ExitCodes.OK;

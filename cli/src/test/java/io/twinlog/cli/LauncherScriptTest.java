@@ -55,6 +55,13 @@ class LauncherScriptTest {
                 .isEqualTo(follows);
     }
 
+    @ParameterizedTest
+    @CsvSource({"backup, bulk", "restore, bulk", "standby, bulk", "audit, bulk", "get, client"})
+    void commandsThatMoveMuchDataGetTheOptimisingCompiler(String command, String kind, @TempDir Path home)
+            throws IOException {
+        assertThat(flagsOf(command, home, Map.of())).contains("/conf/" + kind + ".jvm");
+    }
+
     private static String flagsOf(String command, Path home, Map<String, String> variables) throws IOException {
         Files.copy(Path.of("../twinlog"), home.resolve("twinlog"));
         script(home.resolve("scripts/find-jdk"), "echo '" + home + "'");

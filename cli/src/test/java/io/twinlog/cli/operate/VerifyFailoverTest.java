@@ -2,17 +2,22 @@ package io.twinlog.cli.operate;
 
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cli.Main;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
+import io.twinlog.launcher.Jvm;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.node.integrity.VerifyReport;
 import io.twinlog.server.admin.Operator;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +56,23 @@ class VerifyFailoverTest {
                     .filteredOn(node -> !node.node().equals(first))
                     .extracting(VerifyReport.NodeResult::outcome)
                     .containsExactly(VerifyReport.Outcome.SAME, VerifyReport.Outcome.SAME);
+        }
+    }
+
+    @Test
+    void theCommandSaysThatItIsAtWork(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.up(folder, 3)) {
+            String leader = cluster.awaitLockManager();
+            // A silent seat is awaited for 5 s.
+            cluster.kill(leader.equals("n1") ? "n2" : "n1");
+            List<String> words =
+                    List.of("verify", "--connect", cluster.node(leader).seat());
+
+            Process command = Jvm.process(List.of(), List.of(), Main.class.getName(), words)
+                    .start();
+
+            assertThat(command.getErrorStream()).asString(UTF_8).contains("s: the nodes are reading their tables");
+            assertThat(command.waitFor()).isEqualTo(4);
         }
     }
 

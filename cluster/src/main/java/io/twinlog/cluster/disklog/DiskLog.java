@@ -44,6 +44,8 @@ final class DiskLog implements LogStorage {
     /** The places up to which the table store has been flushed, so that the log may be cut there. */
     private final ArrayDeque<LogMark> flushes = new ArrayDeque<>();
 
+    private final OldEntries oldEntries;
+
     private LogMark start;
     private long storedLastIndex;
     private long flushCount;
@@ -81,6 +83,8 @@ final class DiskLog implements LogStorage {
         this.damaged = damaged;
         this.storedLastIndex = image.applied().index() + image.entries().size();
         this.start = image.logStart();
+        this.oldEntries = new OldEntries(
+                store, context.settings.sizes(), start, image.applied().index());
         flushes.add(image.applied());
         if (image.tail() == null) {
             LOG.debug("The disk log starts again from the tables");
@@ -221,9 +225,14 @@ final class DiskLog implements LogStorage {
 
     /** Deletes entries that the tables have flushed, keeping at least the given size where it can tell. */
     void truncate(long appliedBytes, long keepBytes, long durableIndex) {
-        LogMark cutAt = start;
+        LogMark cutAt = damaged.getAsBoolean()
+                ? start
+                : oldEntries
+                        .nextCut(start, appliedBytes - keepBytes)
+                        .filter(place -> place.index() <= durableIndex)
+                        .orElse(start);
         while (!flushes.isEmpty() && flushes.getFirst().index() <= durableIndex) {
-            // Earlier flushes are forgotten in a restart, so there may be no place to cut that keeps just enough.
+            // If the old entries cannot be read, there may be no place to cut that keeps just enough.
             boolean overgrown = appliedBytes - cutAt.bytes() > 2 * keepBytes;
             if (!overgrown && appliedBytes - flushes.getFirst().bytes() < keepBytes) {
                 break;
