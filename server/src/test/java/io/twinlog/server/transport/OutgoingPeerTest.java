@@ -1,52 +1,61 @@
 package io.twinlog.server.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.util.concurrent.MockTicker;
-import io.netty.util.concurrent.Ticker;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.twinlog.ports.Lane;
-import java.util.List;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-class OutgoingPeerTest implements OutgoingPeer.Events {
-    private final MockTicker clock = Ticker.newMockTicker();
-    private final EmbeddedChannel channel =
-            EmbeddedChannel.builder().ticker(clock).build();
-    private boolean timedOut;
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OutgoingPeerTest {
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final OutgoingPeer.Events events = new OutgoingPeer.Events() {
+        @Override
+        public void onOpen(OutgoingPeer connection) {}
 
-    @Override
-    public void onOpen(OutgoingPeer connection) {}
+        @Override
+        public void onEnded(boolean closedByPeer, boolean timedOut) {
+            ended.complete(closedByPeer);
+        }
+    };
 
-    @Override
-    public void onEnded(boolean closedByPeer, boolean isTimeout) {
-        timedOut = isTimeout;
-    }
-
-    /** Commits wait this long if the connections of the lock manager's log stall, and the churn allows a pause of a second. */
     @Test
-    void aStalledConnectionIsGivenUpWithinASecondEveryTime() {
-        PeerHello hello = new PeerHello(Lane.CONTROL, 1, PeerAdmission.OPEN.pass(false));
-        OutgoingPeer peer = new OutgoingPeer(channel, hello, channel.eventLoop(), this, new ConnectionTimeouts(), 0);
-        channel.pipeline().addLast(peer).fireChannelActive();
-        channel.writeInbound(Unpooled.buffer().writeByte(PeerHello.VERSION));
-        pass(500);
-
-        peer.write(List.of(Unpooled.buffer().writeByte(1)), 1);
-
-        pass(800);
-        assertThat(channel.isOpen()).isTrue();
-        pass(199);
-        assertThat(timedOut).isTrue();
-        channel.finishAndReleaseAll();
-    }
-
-    private void pass(int millis) {
-        for (int step = 0; step < millis; step++) {
-            clock.advance(1, MILLISECONDS);
-            channel.runPendingTasks();
+    void aConnectionThatEndsOnItsWayToItsWriterSaysSo() throws Exception {
+        EventLoopGroup threads = Sockets.threads("test", 2);
+        EventLoop dialThread = threads.next();
+        EventLoop writer = threads.next();
+        PeerHello hello = new PeerHello(Lane.DISK_LOG, 1, PeerAdmission.OPEN.pass(false));
+        Phaser pause = new Phaser(2);
+        try (Dialer dialer = new Dialer(null);
+                ServerSocket dying = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            dialer.dial(
+                    "127.0.0.1:" + dying.getLocalPort(),
+                    dialThread,
+                    channel -> new OutgoingPeer(channel, hello, writer, events, new ConnectionTimeouts(), 0),
+                    _ -> {});
+            try (Socket last = dying.accept()) {
+                last.getInputStream().skipNBytes(hello.encode().length);
+                // The thread is held, so that it reads the answer and the close together.
+                dialThread.execute(() -> {
+                    pause.arriveAndAwaitAdvance();
+                    pause.arriveAndAwaitAdvance();
+                });
+                pause.arriveAndAwaitAdvance();
+                last.getOutputStream().write(PeerHello.VERSION);
+            }
+            pause.arrive();
+            assertThat(ended).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            pause.forceTermination();
+            Sockets.stop(threads);
         }
     }
 }

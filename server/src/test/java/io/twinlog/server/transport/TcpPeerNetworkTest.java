@@ -139,7 +139,7 @@ class TcpPeerNetworkTest {
         }
     }
 
-    /** A busy machine can only add to the time, so the quickest of several counts. {@link OutgoingPeerTest} has no such luck. */
+    /** A busy machine can only add to the time, so the quickest of several counts. {@link StalledConnectionTest} has a fake clock. */
     @Test
     void aStalledConnectionIsGivenUpWithinASecond() throws Exception {
         Duration life = lifeOfAStalledConnection();
