@@ -27,9 +27,12 @@ The script that found the bug allows 3 s. On eight cores of a busy machine the l
 
 More lanes without the larger listing changed nothing. The last row was at first not kept, since its 32,768 rows for each table wait in the room that callers share, and writers were then refused.
 It is in now, with [fair shares](../fair-shares.md): sweeps take turns at the disk as one credential, and a client whose calls queue for the disk is held back instead of refused.
-Sweeps get one share, so several credentials that all flood a saturated disk with expiring rows could still outrun them. That was not tried.
+Sweeps get one share, so several credentials that all flood a saturated disk with expiring rows could still outrun them.
 In one run of the script on crowded cores, the last row still went 3.1 s late.
 
 **The third fix.** A sweep had one commit at a time in a shared disk log, as each writer had, and its deletes of 1,024 rows counted as long fetches, of which four run at a time.
 Deletes now have 512 rows, listings go first among the long reads, and the store's own work has four shares of the disk log. The first two alone made the test with writers that never pause fail, since they halved the sweep's share.
 On crowded cores the script's last row went 0.36 s late, against 2.5 s, in one run each. A fifth to a quarter of the writes were refused in both.
+
+**Many credentials** did not outrun the sweep in the simulator. A hundred of them each kept a commit of 1,000 rows on its way, with flushes of 100 ms. After 300,000 rows in 4.3 s, 2,000 were left, and went within 0.3 s.
+Giving the sweep as many shares as all credentials together left 1,000, and was not kept. A count that ran during the flood had suggested a backlog, but its pages followed the new rows. Nodes that are short of CPU were not tried.

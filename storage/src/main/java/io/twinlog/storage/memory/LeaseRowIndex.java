@@ -48,6 +48,9 @@ final class LeaseRowIndex {
     private static final int UNLISTED_SLOT_BITS = 7;
     private static final int MOST_WAITING = 64;
     private static final int GONE_PER_REPORT = 1024;
+
+    /** With fewer addresses in all lists, as when every lease is unlisted, no delete is worth stopping the threads for. */
+    private static final int FEWEST_TO_WEED = 4096;
     /** A thread's map then takes 256 KiB of the heap. It leaves further leases to the sole owner's, which the threads use in turn. */
     private static final int MOST_OF_A_THREAD = 12_000;
 
@@ -116,10 +119,13 @@ final class LeaseRowIndex {
         countGone(leaseOf(row));
     }
 
+    /** A lease that is unlisted here may have lists in other threads. */
     private void countGone(long lease) {
-        if (mayBeListed(lease) && ++unreportedGone == GONE_PER_REPORT) {
+        if (lease != 0 && ++unreportedGone == GONE_PER_REPORT) {
             unreportedGone = 0;
-            set.leaseWeeder.noteGone(GONE_PER_REPORT);
+            if (set.listedLeaseRows() >= FEWEST_TO_WEED) {
+                set.leaseWeeder.noteGone(GONE_PER_REPORT);
+            }
         }
     }
 

@@ -39,9 +39,9 @@ final class LeaseWeeder {
     }
 
     /** For the sole owner, whose allocator is the first. */
-    void step(Allocator[] allocators) {
+    void step(Allocator[] allocators, long listed) {
         if (indexes.isEmpty()) {
-            beginIfDue(allocators);
+            beginIfDue(allocators, listed);
         }
         for (int work = 0; work < ADDRESSES_PER_STEP && !indexes.isEmpty(); ) {
             if (next < names.length) {
@@ -53,10 +53,7 @@ final class LeaseWeeder {
         }
     }
 
-    private void beginIfDue(Allocator[] allocators) {
-        long listed = Arrays.stream(allocators)
-                .mapToLong(each -> each.leaseRows.listed())
-                .sum();
+    private void beginIfDue(Allocator[] allocators, long listed) {
         if (2 * gone.get() < listed) {
             nextLookAt = gone.get() + GONE_BETWEEN_LOOKS;
         } else {

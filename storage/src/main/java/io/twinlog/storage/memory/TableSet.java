@@ -172,6 +172,15 @@ final class TableSet {
         return rows;
     }
 
+    /** The addresses in all row lists. It is a guess while others write. */
+    long listedLeaseRows() {
+        long listed = 0;
+        for (Allocator allocator : allocators) {
+            listed += allocator.leaseRows.listed();
+        }
+        return listed;
+    }
+
     /** The sole owner calls this before it looks at any row list. */
     private void completeLeaseRows() {
         for (Allocator allocator : allocators) {
@@ -203,7 +212,7 @@ final class TableSet {
 
     void weedLeaseRows() {
         if (leaseWeeder.hasWork()) {
-            leaseWeeder.step(allocators);
+            leaseWeeder.step(allocators, listedLeaseRows());
         }
     }
 

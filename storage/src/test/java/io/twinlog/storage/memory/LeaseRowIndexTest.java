@@ -163,6 +163,23 @@ class LeaseRowIndexTest {
     }
 
     @Test
+    void soDoThoseOfALeaseThatIsUnlistedInTheThreadWhichDeletes() {
+        TableAccess lister = store.newAccess(TableAccess.Mode.LATCHING);
+        TableAccess deleter = store.newAccess(TableAccess.Mode.LATCHING);
+        for (int lease = 1; lease <= 100; lease++) {
+            for (int key = 0; key < 6000; key++) {
+                put(key < 2000 ? lister : deleter, key, lease, 0);
+            }
+            IntStream.range(0, 6000).forEach(key -> remove(deleter, key));
+            while (store.needsMaintenance()) {
+                var _ = store.maintain();
+            }
+        }
+
+        assertThat(host.usedBytes()).isLessThan(200_000);
+    }
+
+    @Test
     void onlyALeaseWithALargeShareOfTheRowsIsUnlisted() {
         for (int key = 0; key < 1_500_000; key++) {
             table.put(keyOf(key), new byte[] {1}, 0, 1, new ByteSink());
