@@ -84,6 +84,27 @@ describe("With the adapter, Aedes", { timeout: 600_000 }, () => {
     });
   }
 
+  for (const kind of ["memory", "Redis"]) {
+    for (const qos of /** @type {const} */ ([1, 2])) {
+      test(`queues a client's messages of QoS ${qos} in their order in ${kind}, though only some are retained`, async (t) => {
+        const broker = await startBroker(t, kind === "Redis" ? { persistence: inRedis(await site.startRedis()) } : {});
+        const id = `away-${kind}-${qos}`;
+        const sleeper = await site.connectPatiently(broker.port, id, { clean: false });
+        await sleeper.subscribeAsync("mode", { qos });
+        await sleeper.endAsync();
+        const sender = await site.connectPatiently(broker.port, "sender");
+        const lines = Array.from({ length: 100 }, (_, n) => `${n}`);
+        await Promise.all(lines.map((text, n) => sender.publishAsync("mode", text, { qos, retain: n % 3 === 0 })));
+        const queued = () => broker.persistence.outgoingStream({ id }).toArray();
+        await until(async () => (await queued()).length === lines.length);
+        assert.deepEqual(
+          (await queued()).map((/** @type {any} */ { payload }) => `${payload}`),
+          lines,
+        );
+      });
+    }
+  }
+
   test("holds no message back behind one that its store has failed on", async (t) => {
     const broker = await startBroker(t);
     const heard = await monitor(broker, "news/#");

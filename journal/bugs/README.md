@@ -813,6 +813,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A clean start missed the queues that a scale-down of Artemis had moved](a-clean-start-misses-a-scaled-down-queue.md) | Fixed |
+| [A scale-down of Artemis mishandles some backlogs](a-scale-down-mishandles-some-backlogs.md) | Open |
 | [A message that is routed just after a new consumer could reach a successor](a-message-routed-in-doubt-has-no-generation.md) | Partly fixed |
 | [A send that meets the end of a queue's copy is refused](a-send-meets-its-queues-replacement.md) | Partly fixed |
 | [Artemis seemed to lose its sessions in a kill](artemis-seemed-to-lose-sessions-in-a-kill.md) | Not a bug |

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twinlog.broker.Fate;
 import io.twinlog.broker.SessionAudit;
+import io.twinlog.protocol.Version;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.Message;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The sessions that a peer's scale-down has brought. Artemis gets their queues at once, but loads the sessions only at its next start,
- * and never one whose ID has a session here. Until then this has them on record, and ends them as stored ones end.
+ * and never one whose ID has a session here. Until then this has them on record, and retires and ends them like stored ones.
  */
 final class BroughtSessions {
     private static final long NEVER = Long.MAX_VALUE;
@@ -62,6 +64,8 @@ final class BroughtSessions {
         }
     }
 
+    private record Move(Version at, long firstLate) {}
+
     private final ActiveMQServer server;
     private final SessionAudit audit;
     private final LocalIds ids;
@@ -69,6 +73,7 @@ final class BroughtSessions {
     private final SubscriptionQueues subscriptions;
     private final RetiredQueues retired;
     private final JournalMap known;
+    private final Map<String, Move> moves = new ConcurrentHashMap<>();
 
     /** By the sender's session, and then by client ID. Queues and records come in any order, so nothing is done until it closes. */
     private final Map<String, Map<String, Brought>> arriving = new ConcurrentHashMap<>();
@@ -177,17 +182,17 @@ final class BroughtSessions {
         return has(clientId) && !hasOwnSession(clientId) ? stamps.lastOf(clientId) : stamps.of(clientId);
     }
 
-    /** Ends those that have expired, or that a clean start ended before they were on record here. It blocks. */
+    /** Ends those that have expired, and acts on the clean starts and moves from before they were on record here. It blocks. */
     void review() throws InterruptedException {
         List<String> clientIds = new ArrayList<>(clientIds());
         for (int first = 0; first < clientIds.size(); first += IDS_AT_ONCE) {
-            Map<String, CompletableFuture<Boolean>> hasEnded = new HashMap<>();
+            Map<String, CompletableFuture<Fate>> fates = new HashMap<>();
             clientIds
                     .subList(first, Math.min(first + IDS_AT_ONCE, clientIds.size()))
-                    .forEach(clientId -> hasEnded.put(clientId, hasEnded(clientId)));
-            for (var each : hasEnded.entrySet()) {
+                    .forEach(clientId -> fates.put(clientId, fateOf(clientId)));
+            for (var each : fates.entrySet()) {
                 try {
-                    review(each.getKey(), each.getValue().get());
+                    obey(each.getKey(), each.getValue().get());
                 } catch (InterruptedException brokerHasStopped) {
                     throw brokerHasStopped;
                 } catch (Exception failure) {
@@ -197,38 +202,92 @@ final class BroughtSessions {
         }
     }
 
-    private void review(String clientId, boolean hasEnded) throws Exception {
+    /** For an ID whose row has changed. */
+    CompletableFuture<?> review(String clientId) {
+        return has(clientId)
+                ? fateOf(clientId).thenCompose(fate -> BrokerTask.start(server, () -> obey(clientId, fate)))
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** News may also be of the move that ended this broker's own session, or of no move. So the latest counts. */
+    void onMoved(String clientId, Version at, LongSupplier firstLate) {
+        if (has(clientId)) {
+            moves.compute(
+                    clientId,
+                    (same, last) -> last != null && last.at.equals(at) ? last : new Move(at, firstLate.getAsLong()));
+        }
+    }
+
+    /** With no news, only what the scale-down has brought is known to be in time. */
+    private long firstLate(String clientId) {
+        return Optional.ofNullable(moves.get(clientId)).map(Move::firstLate).orElse(0L);
+    }
+
+    private void obey(String clientId, Fate fate) throws Exception {
         Brought session = find(clientId).orElse(null);
-        if (session == null) {
+        if (session == null || endIfDue(clientId, fate)) {
             return;
         }
-        if (hasEnded || session.expiresAtMillis < System.currentTimeMillis()) {
-            end(clientId, hasEnded);
-        } else if (hasOwnSession(clientId) && unclaimedOf(session).isEmpty()) {
-            known.remove(clientId);
+        if (hasOwnSession(clientId) && unclaimedOf(session).isEmpty()) {
+            forget(clientId);
+        } else if (fate == Fate.OUTDATED) {
+            for (Queue queue : unclaimedOf(session)) {
+                var unused = retired.retire(queue, clientId, firstLate(clientId));
+                retired.setLateAside(queue);
+            }
         }
     }
 
-    private CompletableFuture<Boolean> hasEnded(String clientId) {
-        return find(clientId)
-                .map(session -> audit.fateOf(clientId, session.stamp, List.of()).thenApply(Fate.ENDED::equals))
-                .orElse(CompletableFuture.completedFuture(false));
+    /** It is outdated also if its device has come to this broker, which Twinlog cannot tell from the session's own coming. */
+    private CompletableFuture<Fate> fateOf(String clientId) {
+        return judge(clientId)
+                .thenCompose(fate -> fate == Fate.CURRENT && hasOwnSession(clientId)
+                        ? audit.fateOf(clientId, stamps.lastOf(clientId), List.of())
+                                .thenApply(own -> own == Fate.CURRENT ? Fate.OUTDATED : fate)
+                        : CompletableFuture.completedFuture(fate));
     }
 
-    /** For a connection that has its turn with the ID. It must find no queue that has ended, and no late message. */
+    private CompletableFuture<Fate> judge(String clientId) {
+        return find(clientId)
+                .map(session -> audit.fateOf(clientId, session.stamp, List.of()))
+                .orElse(CompletableFuture.completedFuture(Fate.CURRENT));
+    }
+
+    /** For a connection that has its turn with the ID. It is offered the queues as those of an outdated session, unless they have ended. */
     CompletableFuture<?> prepare(String clientId, boolean endsIt) {
         if (endsIt || !has(clientId)) {
             return discard(clientId);
         }
-        return hasEnded(clientId)
-                .thenCompose(hasEnded ->
-                        BrokerTask.start(server, hasEnded ? () -> end(clientId, true) : () -> setLateAside(clientId)));
+        return judge(clientId)
+                .thenCompose(fate -> BrokerTask.start(server, () -> {
+                    if (!endIfDue(clientId, fate)) {
+                        offer(clientId, fate);
+                    }
+                }));
     }
 
-    private void setLateAside(String clientId) throws Exception {
-        for (Queue queue : find(clientId).map(this::unclaimedOf).orElse(List.of())) {
-            retired.setLateAside(queue);
+    private boolean endIfDue(String clientId, Fate fate) throws Exception {
+        boolean isDue = find(clientId)
+                .filter(session -> fate == Fate.ENDED || session.expiresAtMillis < System.currentTimeMillis())
+                .isPresent();
+        if (isDue) {
+            end(clientId, fate == Fate.ENDED);
         }
+        return isDue;
+    }
+
+    private void offer(String clientId, Fate fate) throws Exception {
+        long firstLate = fate == Fate.OUTDATED
+                ? firstLate(clientId)
+                : server.getStorageManager().generateID();
+        for (Queue queue : find(clientId).map(this::unclaimedOf).orElse(List.of())) {
+            retired.offer(queue, clientId, firstLate);
+        }
+    }
+
+    private void forget(String clientId) {
+        known.remove(clientId);
+        moves.remove(clientId);
     }
 
     /** For a clean start. */
@@ -255,7 +314,7 @@ final class BroughtSessions {
             }
         }
         server.getStorageManager().waitOnOperations();
-        known.remove(clientId);
+        forget(clientId);
     }
 
     private boolean hasOwnSession(String clientId) {

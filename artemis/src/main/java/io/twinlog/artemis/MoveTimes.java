@@ -66,14 +66,17 @@ final class MoveTimes {
     }
 
     synchronized void onMoved(String clientId, Version at) {
-        var before = probes.lowerEntry(at);
-        moves.putIfAbsent(
-                clientId,
-                before == null
-                        ? firstId
-                        : clock.getAsLong() - before.getValue().nanos > PROMPT_NANOS
-                                ? before.getValue().id
-                                : nextId.getAsLong());
+        moves.putIfAbsent(clientId, firstLateAfter(at));
+    }
+
+    /** For news of a move that comes just now. */
+    synchronized long firstLateAfter(Version move) {
+        var before = probes.lowerEntry(move);
+        return before == null
+                ? firstId
+                : clock.getAsLong() - before.getValue().nanos > PROMPT_NANOS
+                        ? before.getValue().id
+                        : nextId.getAsLong();
     }
 
     /** The first ID that may be from after the move. With no news, it may be older than every probe. */

@@ -73,7 +73,7 @@ final class RetiredQueues {
     }
 
     /** Whether this call retired it. A group's queue goes on while it has a member that has not moved. */
-    private boolean retire(Queue queue, String clientId, long firstLate) throws Exception {
+    boolean retire(Queue queue, String clientId, long firstLate) throws Exception {
         synchronized (server.getPostOffice()) {
             boolean isDue = !gates.isShut(queue)
                     && queue.getRoutingType() == RoutingType.MULTICAST
@@ -145,11 +145,23 @@ final class RetiredQueues {
             if (queue != null && (retire(queue, session.getClientId(), firstLate) || gates.isShut(queue))) {
                 // A peer that had not heard of the retirement may have sent more.
                 setAside(queue, unfitFor(session, queue));
-                offers.put(queue.getName(), new Offer(session.getClientId(), MQTTUtil.isSharedSubscription(filter)));
-                offered.computeIfAbsent(session.getClientId(), first -> ConcurrentHashMap.newKeySet())
-                        .add(queue.getName());
+                note(queue, new Offer(session.getClientId(), MQTTUtil.isSharedSubscription(filter)));
             }
         }
+    }
+
+    /** The same, for a session's own queue that is in no stored session here. */
+    void offer(Queue queue, String clientId, long firstLate) throws Exception {
+        if (retire(queue, clientId, firstLate) || gates.isShut(queue)) {
+            setLateAside(queue);
+            note(queue, new Offer(clientId, false));
+        }
+    }
+
+    private void note(Queue queue, Offer offer) {
+        offers.put(queue.getName(), offer);
+        offered.computeIfAbsent(offer.clientId, first -> ConcurrentHashMap.newKeySet())
+                .add(queue.getName());
     }
 
     /** An MQTT client has a new consumer, which has yet to start. One that left before its CONNACK only passes through its old session. */

@@ -114,6 +114,7 @@ record SessionShelf(
     @Override
     public void onMoved(String clientId, Version at) {
         moves.onMoved(clientId, at);
+        brought.onMoved(clientId, at, () -> moves.firstLateAfter(at));
     }
 
     @Override
@@ -126,9 +127,10 @@ record SessionShelf(
     public CompletableFuture<?> retire(String clientId) {
         long firstLate = moves.firstLate(clientId);
         return change(clientId, stored -> {
-            stored.forgetPacketIds();
-            retired.retire(stored.state(), firstLate);
-        });
+                    stored.forgetPacketIds();
+                    retired.retire(stored.state(), firstLate);
+                })
+                .thenCompose(own -> brought.review(clientId));
     }
 
     /** Takes from the ID's stored session all that a new connection must not resume. No other connection may be using it. */

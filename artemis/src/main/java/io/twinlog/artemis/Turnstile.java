@@ -340,6 +340,9 @@ final class Turnstile extends ChannelDuplexHandler implements ConnectionListener
         } else if (fate == Fate.CURRENT && claim.continuesHere() && !artemis.wouldResume(connect())) {
             leftOver = LocalReceipts.openOn(store.server, clientId);
         }
+        if (store.shelf.brought().has(clientId)) {
+            replaced = clientId;
+        }
         boolean endsBrought = fate == Fate.ENDED || connect().variableHeader().isCleanSession();
         return then(
                 artemis.awaiting(store.shelf.brought().prepare(clientId, endsBrought)),

@@ -20,8 +20,10 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.Inquiries;
 import io.twinlog.broker.SessionStores;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -225,8 +227,46 @@ class StopsAndReturnsTest extends MovingDevice {
         assertThat(device.receive()).isEqualTo("backlog");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsQueueIsRetiredWhenItsDeviceConnectsElsewhere(boolean hasOwnSession) throws Exception {
+        useANewPair();
+        if (hasOwnSession) {
+            BareClient device = connect(away, false);
+            assertThat(device.subscribe("other/" + id)).isTrue();
+            leave(device);
+        }
+        leaveABacklog(topic);
+        scaleDownAndForget();
+        publish(home, "meanwhile");
+        awaitAProbe(storeAtHome().shelf.moves());
+
+        leave(connect(separate.get(0), false));
+        awaitRetirement();
+        publish(home, "unwanted");
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        publish(home, "new");
+        assertThat(List.of(device.receive(), device.receive(), device.receive()))
+                .containsExactly("backlog", "meanwhile", "new");
+    }
+
     @Test
-    void orUntilItExpires() throws Exception {
+    void orSetAsideIfItComesAndDoesNotSubscribe() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        scaleDownAndForget();
+
+        leave(connect(home, false));
+
+        await(() -> queues().isEmpty());
+        assertThat(awaitUndelivered()).containsExactly("backlog");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItEndsWhenItExpires(boolean isBackBeforeAnAudit) throws Exception {
         useANewPair();
         leaveABacklog(topic);
         // Only its record has so short an interval, so that it lasts until the scale-down.
@@ -243,7 +283,80 @@ class StopsAndReturnsTest extends MovingDevice {
         home = away;
         var unused = new SessionStores(fleet.db, "fleet").forget(leaving);
 
-        auditUntil(() -> queues().isEmpty() && !isOnRecord());
+        if (isBackBeforeAnAudit) {
+            BroughtSessions brought = storeAtHome().shelf.brought();
+            await(() -> brought.has(id) || queues().isEmpty());
+            long expiredAt = System.currentTimeMillis() + 1000;
+            await(() -> System.currentTimeMillis() > expiredAt);
+            assertThat(firstAfterSubscribingAtHome()).isEqualTo("end");
+        } else {
+            auditUntil(() -> queues().isEmpty() && !isOnRecord());
+        }
+    }
+
+    private String firstAfterSubscribingAtHome() throws IOException {
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        publish(home, "end");
+        return device.receive();
+    }
+
+    @Test
+    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "its first message")
+    void aMessageOfQos2ThatWasOnItsWayAtAScaleDownDoesNotComeAgain() throws Exception {
+        useANewPair();
+        BareClient device = connect(home, false);
+        device.send(MqttMessageBuilders.subscribe()
+                        .messageId(2)
+                        .addSubscription(MqttQoS.EXACTLY_ONCE, topic)
+                        .build())
+                .await(MqttMessageType.SUBACK);
+        fleet.device(home, "p" + id, "office").send(ofQos2("sent")).await(MqttMessageType.PUBREC);
+        device.await(MqttMessageType.PUBLISH);
+        leave(device);
+        scaleDownAndForget();
+
+        assertThat(firstAfterSubscribingAtHome()).as("its first message").isEqualTo("end");
+    }
+
+    @Test
+    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "its first message")
+    void aBroughtBacklogOutlastsThePeersOlderSession() throws Exception {
+        useANewPair();
+        for (Artemis broker : List.of(away, home)) {
+            BareClient device = connect(broker, false);
+            assertThat(device.subscribe(topic)).isTrue();
+            leave(device);
+        }
+        sendPastTheFilter("backlog");
+        scaleDownAndForget();
+        StoredSession.of(home.server(), id).orElseThrow().discard();
+
+        assertThat(firstAfterSubscribingAtHome()).as("its first message").isEqualTo("backlog");
+    }
+
+    @Test
+    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "the topics that have come over")
+    void aScaleDownKeepsTheBacklogOfAWildcard() throws Exception {
+        useANewPair();
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe(topic + "/#")).isTrue();
+        leave(device);
+        for (String level : List.of("/a", "/b")) {
+            assertThat(fleet.device(home, "p" + id, "office").publish(topic + level, "backlog"))
+                    .isTrue();
+        }
+        scaleDown();
+
+        List<String> topics = new ArrayList<>();
+        Queue brought = away.server().locateQueue(id + "." + topic + ".#");
+        if (brought != null) {
+            brought.flushExecutor();
+            try (var all = brought.browserIterator()) {
+                all.forEachRemaining(each -> topics.add(each.getMessage().getAddress()));
+            }
+        }
+        assertThat(topics).as("the topics that have come over").containsExactly(topic + ".a", topic + ".b");
     }
 
     @ParameterizedTest
