@@ -9,6 +9,7 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
 | [A failover under a crowd is slow on starved nodes](z4-a-failover-on-starved-nodes-is-slow.md) | Partly fixed |
+| [A failover waits for a slow follower's backlog](a-failover-waits-for-a-slow-followers-backlog.md) | Open |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Open |
 | [A restart beside an empty disk and lost tables leaves no majority](a-restart-beside-lost-tables-leaves-no-majority.md) | Open |
 | [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Partly fixed |

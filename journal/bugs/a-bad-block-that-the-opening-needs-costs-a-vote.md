@@ -10,3 +10,4 @@
 - **Cost.** Nothing commits until the copy has come, and it begins after 3.2 s of listening. A damaged node that hears no other seat now waits with its files in place.
 - **Left open.** [The only source must not restart meanwhile](a-restart-beside-lost-tables-leaves-no-majority.md).
 - **Test.** `FailingDisksTest.tablesThatCannotBeOpenedCostNoVoteDuringARebuild`, `theLeadersTablesAreReplacedWhileItKeepsItsLog` and `suchADiskWaitsWhileTheOnlySourceIsCutOff`.
+  Three real nodes with 9,000 rows, one wiped and one with every table file damaged, were ready again after 12 and 13 s, and `verify` found them the same.

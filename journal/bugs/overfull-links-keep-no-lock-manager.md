@@ -58,7 +58,7 @@ The next connection began with the whole backlog as one append, of which a part 
 
 | fix | where |
 | --- | --- |
-| Once a commit takes over 200 ms, the least window is what the links carried in that time, down to 2 KiB. It doubles every 800 ms after the last slow commit. Entries are cut at half of it | `FlowControl` |
+| Once a commit takes over 200 ms, the least window is what the links carried in that time, down to 2 KiB. It doubles every 800 ms after the last slow commit, and is back at once when 256 KiB have passed quickly. Entries are cut at half of it | `FlowControl` |
 | While the memory log finds the links clogged, the line for the disk log admits only what that log's own window holds | `DiskCommits` |
 | A new leader that has just seen a long queue begins with the least window | `Timeouts` |
 | After a loss that followed a long wait, a follower is sent 4 KiB, and then twice as much in each round trip | `FollowerPipeline` |
@@ -73,14 +73,15 @@ The next connection began with the whole backlog as one append, of which a part 
 | A shorter queue, with the old rule for trials | Answers took under 400 ms, so there was no trial, and the lead moved to an equally narrow link |
 | Any slow commit with little ahead of it counted as a longer path | It had waited behind the other log, so the windows and the queue grew again, to 4.6 s in the simulator |
 | The line opened when no commit had been slow for 2 s | It opened while the first large batch was still on its way. The queue reached 12 s |
+| The line stayed narrow for as long as the disk log was slow | With slow disks under a heavy load, one stall of the followers kept it narrow, and 616 of 8,500 calls were late. A review found that, and `slowDisksAndAStallUnderAHeavyLoadDoNotPassForNarrowLinks` shows it |
 
 A window for each follower that follows the delay was rejected on paper. It cannot cut an entry of 64 KiB, and leaves the calls queued where no deadline drops them.
 
-**Cost.** For up to 4 s after any commit of over 200 ms, a burst needs a few round trips to open the windows. On a path of 300 ms, 1,000 disk commits a second ran about 0.4 s later than with no limit.
+**Cost.** Under a light load, for up to 4 s after any commit of over 200 ms, a burst needs a few round trips to open the windows. On a path of 300 ms, 1,000 disk commits a second ran about 0.4 s later than with no limit, in the simulator.
 A path that is that slow and also drops only full packets is no longer found by the large probes.
 
 **Tests.** `NarrowLinksTest.bothLogsTogetherKeepTheQueueOfAnOverfullLinkShort` and `aLongWideLinkStillCarriesAllCalls`, and `DeliveryTest.whatWasLostAfterALongWaitIsSentAgainALittleAtATime`.
-The simulator's links still drop nothing, so the first measures the queue that a real link would have to hold. It peaks at 0.4, 0.7 and 1.1 s, for memory, mixed and disk loads.
+The simulator's links still drop nothing, so the first measures the queue that a real link would have to hold. It peaks at about a second for a load of disk commits, and at less for the others.
 
 ## What is left
 

@@ -215,8 +215,7 @@ final class FollowerPipeline {
             acknowledged = Math.min(acknowledged, reply.hint());
         }
         if (waitNanos(host.nowNanos()) > tuning.silenceNanos()) {
-            // The link may be overfull. If all were sent again at once, it could fail each time before the first append
-            // is whole.
+            // An overfull link could fail each time before one large append is whole.
             windowBytes = Math.min(RESENT_BYTES, tuning.inFlightBytes());
         }
         if (reply.previousIndex() <= oldest().index()) {

@@ -151,8 +151,7 @@ public final class Probes {
         List<Peer> present = peers.present();
         context.timeouts.learn(present);
         for (Peer peer : present) {
-            // Such a round trip says enough, and its cause may be a narrow link, of which probes would take almost
-            // half.
+            // Its cause may be a narrow link, of which the usual probes would take almost half.
             boolean clogged = peer.path.link.roundTrip() > intervals.longestQueue();
             if (!clogged || now - peer.path.sentAt() >= intervals.longestQueue()) {
                 peer.path.onSent(now);

@@ -5,6 +5,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Lease;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
@@ -164,6 +165,28 @@ class FlowTest {
         run(10 * SECOND);
 
         assertThat(joiner.ready()).as("it has rejoined").isTrue();
+    }
+
+    /** Two of the four followers take 28% of the load. No calls queue, so they are not waited for until one is needed. */
+    @Test
+    @KnownBug(journal = "a-failover-waits-for-a-slow-followers-backlog", failsWith = "seconds without a commit")
+    void aFailoverIsQuickThoughItNeedsASlowFollower() {
+        sizes = Sizes.DEFAULT;
+        start(Links.DEFAULT, 5);
+        followers
+                .subList(2, 4)
+                .forEach(node -> node.host().downlink().set(Condition.narrow(LOG_BYTES_PER_SECOND * 28 / 100)));
+        run(4 * SECOND);
+
+        leader.kill();
+        long killedAt = cluster.world().now();
+        Steps steps = new Steps();
+        steps.put("rows", with("id", -1L)).quiet();
+        cluster.await(db.withTimeout(Duration.ofSeconds(50)).runAsync(steps));
+
+        assertThat((cluster.world().now() - killedAt) / SECOND)
+                .as("seconds without a commit")
+                .isLessThan(2);
     }
 
     @Test

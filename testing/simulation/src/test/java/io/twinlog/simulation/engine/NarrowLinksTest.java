@@ -149,6 +149,30 @@ class NarrowLinksTest extends EngineScenario {
     }
 
     @Test
+    void slowDisksAndAStallUnderAHeavyLoadDoNotPassForNarrowLinks() {
+        List<SimulatedNode> followers = cluster.nodesExcept(List.of(cluster.awaitLeader()));
+        cluster.nodes().forEach(node -> node.logDisk().setSlowness(300 * MILLISECOND));
+        List<CompletableFuture<Result>> calls = new ArrayList<>();
+
+        for (int millis = 0; millis < 10_000; millis++) {
+            if (millis == 2000 || millis == 2250) {
+                followers.forEach(millis == 2000 ? SimulatedNode::pause : SimulatedNode::resume);
+            }
+            Columns wide = id("a").and("data", new byte[10_000]);
+            Columns small = id(numbered(millis));
+            var _ = db.runAsync(steps(steps -> steps.put(MEMORY, wide).quiet()));
+            calls.add(db.runAsync(steps(steps -> steps.put(DISK, small).quiet())));
+            cluster.runFor(MILLISECOND);
+        }
+
+        assertThat(calls.subList(0, 8500))
+                .filteredOn(call -> call.state() != Future.State.SUCCESS)
+                .size()
+                .as("the calls that took over 1.5 s")
+                .isZero();
+    }
+
+    @Test
     void aRestartedSeatRejoinsOverSuchLinks() {
         await(increment(db, "a", MEMORY));
         cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(SECOND / 2)));
