@@ -182,6 +182,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [The targets of 0.8, met and missed](targets-0.8.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Failures at full size](failures-at-full-size.md)
+- [The users' own case, at full size](the-users-case.md)
 - [The wave against 0.7.0, part of the way to 0.8.0](wave-against-0.7.md)
 - [The wave in three zones](three-zones.md) (overturned in part)
 - [Measuring zones on one machine](measuring-zones.md)

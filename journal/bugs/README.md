@@ -8,6 +8,8 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
+| [The change log keeps what was cut while the seats are compared](a-comparison-keeps-the-cut-change-log.md) | Open |
+| [`verify` and a standby's first copy are slow under load](whole-table-jobs-are-slow-under-load.md) | Open |
 | [A failover under a crowd is slow on starved nodes](z4-a-failover-on-starved-nodes-is-slow.md) | Partly fixed |
 | [A failover waits for a slow follower's backlog](a-failover-waits-for-a-slow-followers-backlog.md) | Open |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Open |

@@ -15,4 +15,8 @@ Its slow passes also cut each client's credit to 64 calls for a round trip.
 In the second, about 800 leases had ended and the lead had moved, most of that while the crowd first connected. Whether pacing the handshakes had a part in that is not known.
 The restarted node's start and compilers take a third to half of a core or more, and are not paced.
 
+It also showed [on nodes with three cores of their own](../the-users-case.md#overload), under twelve times the capacity. The lead went to a node that was no heir, and so had no standby connections.
+Its 5,000 handshakes took 12 s, but `LeaseKeeper` gives a lease only its TTL and a grace of 1 to 4 s. So 260 leases ended whose holders were waiting to be let in. When an heir took over, none did.
+The likely fix is to extend inherited leases, within a bound, while `HandshakeQueue` has a backlog. It was not built.
+
 **Test.** `BackgroundShareTest`, `HandshakeQueueTest` and `CreditTest` cover the parts. The whole has shown only on real, starved cores, and has no test.

@@ -3,6 +3,7 @@ package io.twinlog.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.ports.Store;
 import io.twinlog.ports.StoreKeys;
 import io.twinlog.ports.WriteBatch;
@@ -162,6 +163,20 @@ class ColumnFamiliesTest {
             tables.reclaim();
 
             assertThat(blobFiles()).isEqualTo(written.subList(2, 4));
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "a-comparison-keeps-the-cut-change-log", failsWith = "the blob files after the cut")
+    void aSegmentThatNoSnapshotSeesLeavesTheFilesWhenItIsCut() throws IOException {
+        try (Database tables = open()) {
+            tables.keepPassingRowsApart();
+            tables.takeSnapshot();
+            tables.write(List.of(new WriteBatch().put(change(0, 5, 1), anyValue(500))), true);
+            tables.write(List.of(new WriteBatch().deleteRange(segmentStart(0), segmentStart(1))), false);
+            tables.reclaim();
+
+            assertThat(blobFiles()).as("the blob files after the cut").isEmpty();
         }
     }
 
