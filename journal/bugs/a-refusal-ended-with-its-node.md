@@ -8,6 +8,6 @@
 
 **Cost.** Such a refusal is answered two flushes later, or after a second if the disk hangs. Other calls of its connection do not wait.
 
-**Test.** `AuditTrailTest`.
+**Test.** `KeptRefusalsTest`, and `AuditTrailTest` for the wait.
 
 Other notes can [still end with their node](a-note-ends-with-its-node.md).

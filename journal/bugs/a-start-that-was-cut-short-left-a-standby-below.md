@@ -8,6 +8,6 @@
 
 **Fix.** Both do, and hold its credentials. Enlisting before the pairing was the other choice, but it would drop the tables for a primary that may then refuse.
 
-**Cost.** One more reset of that standby.
+**Cost.** One more reset of that standby. The hold would lock out the command's own credential, as an independent test found, so such a `start` now refuses any token but root's before it changes anything.
 
 **Test.** `OddSwitchesTest`.

@@ -9,6 +9,8 @@ Only the root token may, so that a stolen administrator's cannot hide its work. 
 
 The first try scanned from a cursor, and ended the node: a range's lock reads its start as columns, and these keys are versions. Each commit now scans from the table's start.
 
+An independent test found that a trim could end before the last old entries had reached the store, and that a refused one was recorded as `change site`. It now ends only once it sees a later entry, and a refusal has its name.
+
 **Cost.** Two requests at level 8.
 
 **Test.** `AuditTrailTest`, `StandbysTrailTest` and `SitePairingTest`.

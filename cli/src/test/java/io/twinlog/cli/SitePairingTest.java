@@ -426,6 +426,19 @@ class SitePairingTest {
     }
 
     @Test
+    void onlyTheRootTokenTakesAStandbyBack() throws Exception {
+        Place east = secured("east");
+        Place west = secured("west");
+        Path token = folder.resolve("admin.token");
+        run(0, "credentials add ada admin:* --to " + token + east.options());
+        pairWithClient(east, west).close();
+        run(0, "standby forget" + east.options());
+
+        assertThat(run(6, "standby start --connect " + west.address() + " --token-file " + token + east.asOther()))
+                .contains("only the root token");
+    }
+
+    @Test
     void onlyTheRootTokenTrimsTheTrail() throws Exception {
         Place east = secured("east");
         Path token = folder.resolve("admin.token");

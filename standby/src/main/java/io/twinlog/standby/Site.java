@@ -125,7 +125,7 @@ public record Site(Twinlog db) {
     }
 
     private CompletableFuture<Version> trimTrail(Version deleted, Version through) {
-        return send(new SiteRequest.TrimTrail(through))
+        return send(new SiteRequest.TrimTrail(through, !deleted.equals(Version.ZERO)))
                 .thenApply(result -> Version.read(new ByteSource(result.encoded())))
                 .thenCompose(reached -> reached.equals(Version.ZERO)
                         ? CompletableFuture.completedFuture(deleted)

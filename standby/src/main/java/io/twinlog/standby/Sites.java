@@ -52,6 +52,10 @@ public final class Sites {
     private static CompletableFuture<Optional<Proviso>> provisoFor(
             Site standby, SiteView own, Site primary, SiteView theirs, boolean discards) {
         checkMayFollow(own, theirs);
+        if (isGivenUp(own, theirs) && !own.isForRoot()) {
+            throw ErrorCode.FORBIDDEN.failure(
+                    "a standby that was given up takes only the root token until it has caught up, so give that one");
+        }
         if (!discards
                 && own.record().otherId() == theirs.record().siteId()
                 && !own.record().phase().hasOwnTables()) {
@@ -86,10 +90,15 @@ public final class Sites {
 
     /** The order may be cut short once the primary is paired. The standby then still has its tables, and can be promoted. */
     private static CompletableFuture<SiteView> outrankIfGivenUp(Site standby, SiteView own, SiteView theirs) {
-        boolean isGivenUp = own.is(Phase.FOLLOWING)
-                && own.record().sharedId() == theirs.record().sharedId()
-                && !own.isPairedWith(theirs);
-        return isGivenUp ? outrankAndHold(standby, own, theirs) : CompletableFuture.completedFuture(own);
+        return own.is(Phase.FOLLOWING) && isGivenUp(own, theirs)
+                ? outrankAndHold(standby, own, theirs)
+                : CompletableFuture.completedFuture(own);
+    }
+
+    private static boolean isGivenUp(SiteView standby, SiteView primary) {
+        return !standby.record().phase().hasOwnTables()
+                && standby.record().sharedId() == primary.record().sharedId()
+                && !standby.isPairedWith(primary);
     }
 
     /** The primary may have changed its generation or revoked a token meanwhile, and can be lost before a link has brought that. */

@@ -13,6 +13,7 @@ import io.twinlog.transactions.execute.LockingWorkspace;
 import io.twinlog.transactions.execute.SiteOperations;
 import io.twinlog.transactions.execute.ValueText;
 import io.twinlog.transactions.locks.Origin;
+import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.Author;
@@ -97,11 +98,17 @@ final class Authors {
             return;
         }
         Origin origin = call.session.traffic.origin;
-        AuditWords words = command == null ? AuditWords.TRANSACTION : AuditWords.of(command);
+        AuditWords words = command == null ? AuditWords.TRANSACTION : wordsOfRefused(command);
         call.session.holdRefusal(
                 call.encoded.sequence(),
                 place.activity.audit.addRefusal(
                         origin.credential(), origin.address(), words, String.valueOf(failure.getMessage())));
+    }
+
+    private static AuditWords wordsOfRefused(Command command) {
+        return command instanceof Command.Site site && SiteRequest.isTrim(site.request())
+                ? new AuditWords(SiteRequest.TrimTrail.ACTION, "")
+                : AuditWords.of(command);
     }
 
     /** That could change nothing. Programs do it at each start, and their clients take the refusal for success. */

@@ -618,7 +618,7 @@ final class Intake {
                 }
                 call.operation = new SiteOperations(
                         request,
-                        !session.link().principal().isEmpty(),
+                        session.link().access(),
                         place.clock::wallMillis,
                         place.linkNews,
                         words -> Authors.note(session, words));

@@ -1,5 +1,6 @@
 package io.twinlog.transactions.execute;
 
+import io.twinlog.ports.Access;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
@@ -23,19 +24,19 @@ import java.util.function.LongSupplier;
 /** Runs a {@link SiteRequest}. Each that writes locks the site's record, and commits the next one with whatever else it changes. */
 public final class SiteOperations implements Operation {
     private final SiteRequest request;
-    private final boolean hasCredentials;
+    private final Access caller;
     private final LongSupplier wallMillis;
     private final LinkNews news;
     private final Function<AuditWords, AuditNote> noter;
 
     public SiteOperations(
             SiteRequest request,
-            boolean hasCredentials,
+            Access caller,
             LongSupplier wallMillis,
             LinkNews news,
             Function<AuditWords, AuditNote> noter) {
         this.request = request;
-        this.hasCredentials = hasCredentials;
+        this.caller = caller;
         this.wallMillis = wallMillis;
         this.news = news;
         this.noter = noter;
@@ -102,8 +103,9 @@ public final class SiteOperations implements Operation {
                     record,
                     wallMillis.getAsLong(),
                     workspace.schema().tables().size(),
-                    hasCredentials,
+                    !caller.principal().isEmpty(),
                     news.lagMillis(record),
+                    caller.isRoot(),
                     result);
         }
     }
@@ -111,11 +113,11 @@ public final class SiteOperations implements Operation {
     /** The record's lock makes such commits take turns. Each notes how far it got, so its note outlasts all that it deletes. */
     private Version trim(LockingWorkspace workspace, SiteRequest.TrimTrail trim) {
         var _ = recordIn(workspace, true);
-        Version reached = TrailRows.trim(workspace, trim.through());
+        Version reached = TrailRows.trim(workspace, trim.through(), trim.goesOn());
         workspace.note(
                 reached.equals(Version.ZERO)
                         ? List.of()
-                        : List.of(noter.apply(new SiteRequest.TrimTrail(reached).words())));
+                        : List.of(noter.apply(new SiteRequest.TrimTrail(reached, false).words())));
         return reached;
     }
 

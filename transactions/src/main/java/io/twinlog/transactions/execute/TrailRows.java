@@ -1,7 +1,6 @@
 package io.twinlog.transactions.execute;
 
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Keys;
 import io.twinlog.protocol.Limits;
 import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
@@ -11,6 +10,7 @@ import io.twinlog.transactions.state.TableRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and deletes rows of the {@link AuditTrail}. A row can be seen once its commit is in the table store. */
 final class TrailRows {
@@ -20,11 +20,18 @@ final class TrailRows {
     private TrailRows() {}
 
     /** Deletes the oldest rows, as many as one commit takes. Returns the version of the last, or zero if there is none that old. */
-    static Version trim(LockingWorkspace workspace, Version through) {
+    static Version trim(LockingWorkspace workspace, Version through, boolean goesOn) {
         if (through.compareTo(new Version(workspace.state.epoch(), workspace.state.position())) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("this site has not reached version " + through);
         }
-        List<StoredRow> rows = page(workspace, Keys.successor(through.toBytes()), false, _ -> true);
+        Predicate<StoredRow> isOld = row -> versionOf(row).compareTo(through) <= 0;
+        List<StoredRow> seen = page(workspace, null, false, isOld);
+        if (seen.isEmpty() && goesOn) {
+            // Rows are stored in order, so only a later one shows that no old one is on its way. The last trim's note
+            // will be one.
+            throw ErrorCode.UNAVAILABLE.failure("the trail's latest entries have yet to be stored");
+        }
+        List<StoredRow> rows = seen.stream().filter(isOld).toList();
         rows.forEach(row -> workspace.repeat(TableRef.AUDIT_TRAIL, row.key(), null));
         return rows.isEmpty() ? Version.ZERO : versionOf(rows.getLast());
     }
@@ -50,7 +57,7 @@ final class TrailRows {
 
     /** Its range begins with the table, since a lock would read any other start as columns. */
     private static List<StoredRow> page(
-            Workspace workspace, byte[] end, boolean descending, Predicate<StoredRow> goesOnAfter) {
+            Workspace workspace, byte @Nullable [] end, boolean descending, Predicate<StoredRow> goesOnAfter) {
         KeyRange range = new KeyRange(new byte[0], end, false, null, descending, null);
         List<StoredRow> rows = new ArrayList<>();
         long[] bytes = {0};

@@ -155,8 +155,17 @@ public sealed interface SiteRequest {
     /**
      * Deletes the oldest notes of this site's own audit trail, whatever its role. The result is the version through which it got, or
      * zero once none is left.
+     *
+     * @param goesOn whether an earlier request of the same order has deleted some
      */
-    record TrimTrail(Version through) implements SiteRequest {}
+    record TrimTrail(Version through, boolean goesOn) implements SiteRequest {
+        public static final String ACTION = "trim audit trail";
+    }
+
+    /** It reads no further than the kind, so it is safe for any caller's bytes. */
+    static boolean isTrim(byte[] encoded) {
+        return encoded.length > 0 && encoded[0] == TRIM_TRAIL;
+    }
 
     default boolean needsLevel8() {
         return this instanceof ReadLost || this instanceof TrimTrail;
@@ -177,7 +186,7 @@ public sealed interface SiteRequest {
     default AuditWords words() {
         return switch (this) {
             case Look _, ReadSchema _, ReadRows _, ReadHolders _, ReadLost _ -> new AuditWords("read site", "");
-            case TrimTrail trim -> new AuditWords("trim audit trail", "through version " + trim.through);
+            case TrimTrail trim -> new AuditWords(TrimTrail.ACTION, "through version " + trim.through);
             case Pair pair -> new AuditWords("add standby", "%016x".formatted(pair.standbyId));
             case Enlist enlist -> new AuditWords("start standby", "of %016x".formatted(enlist.primaryId));
             case Follow _ -> new AuditWords("follow primary", "");
@@ -221,7 +230,7 @@ public sealed interface SiteRequest {
             case ReadHolders _ -> out.writeByte(READ_HOLDERS);
             case ForgetHolders forget -> out.writeByte(FORGET_HOLDERS).writeList(forget.holders, Holder::write);
             case ReadLost read -> read.copiedThrough.write(out.writeByte(READ_LOST));
-            case TrimTrail trim -> trim.through.write(out.writeByte(TRIM_TRAIL));
+            case TrimTrail trim -> trim.through.write(out.writeByte(TRIM_TRAIL).writeBoolean(trim.goesOn));
         }
         return out.toByteArray();
     }
@@ -249,7 +258,10 @@ public sealed interface SiteRequest {
             case READ_HOLDERS -> new ReadHolders();
             case FORGET_HOLDERS -> new ForgetHolders(in.readList(Holder::read));
             case READ_LOST -> new ReadLost(Version.read(in));
-            case TRIM_TRAIL -> new TrimTrail(Version.read(in));
+            case TRIM_TRAIL -> {
+                boolean goesOn = in.readBoolean();
+                yield new TrimTrail(Version.read(in), goesOn);
+            }
             default -> throw new MalformedException("no request to a site has the kind " + kind);
         };
     }

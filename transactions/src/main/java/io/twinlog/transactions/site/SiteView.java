@@ -13,10 +13,17 @@ import io.twinlog.transactions.state.SiteRecord;
  * @param nowMillis by the lock manager's wall clock
  * @param tables how many it has
  * @param hasCredentials whether its callers need one
+ * @param isForRoot whether the caller has shown the root token, or needs none
  * @param lagMillis see {@link LinkNews#lagMillis}
  */
 public record SiteView(
-        Version version, SiteRecord record, long nowMillis, int tables, boolean hasCredentials, long lagMillis) {
+        Version version,
+        SiteRecord record,
+        long nowMillis,
+        int tables,
+        boolean hasCredentials,
+        long lagMillis,
+        boolean isForRoot) {
     public long epoch() {
         return version.epoch();
     }
@@ -50,12 +57,19 @@ public record SiteView(
     }
 
     public static void write(
-            SiteRecord record, long nowMillis, int tables, boolean hasCredentials, long lagMillis, ByteSink out) {
+            SiteRecord record,
+            long nowMillis,
+            int tables,
+            boolean hasCredentials,
+            long lagMillis,
+            boolean isForRoot,
+            ByteSink out) {
         out.writeBytes(record.encode())
                 .writeLong(nowMillis)
                 .writeVarLong(tables)
                 .writeBoolean(hasCredentials)
-                .writeVarLong(lagMillis);
+                .writeVarLong(lagMillis)
+                .writeBoolean(isForRoot);
     }
 
     public static SiteView decode(Version version, byte[] encoded) {
@@ -71,6 +85,7 @@ public record SiteView(
                 // Release 0.8 sends none.
                 in.hasRemaining()
                         ? in.readVarLong()
-                        : Math.abs(nowMillis - record.progress().currentAtMillis()));
+                        : Math.abs(nowMillis - record.progress().currentAtMillis()),
+                !in.hasRemaining() || in.readBoolean());
     }
 }

@@ -87,7 +87,7 @@ class SiteRequestTest {
                         random.nextLong(),
                         new SiteRequest.Proviso(false, true, List.of("db1:7400"), new Version(number(), 1), lost())),
                 new SiteRequest.ReadLost(new Version(number(), number())),
-                new SiteRequest.TrimTrail(new Version(number(), 2)),
+                new SiteRequest.TrimTrail(new Version(number(), 2), random.nextBoolean()),
                 new SiteRequest.Follow(record()),
                 new SiteRequest.Follow(
                         record(),

@@ -304,11 +304,24 @@ class AuditTrailTest extends EngineScenario {
             List<AuditEntry> left = read(node, 0, true, 1000);
             assertThat(describe(left.getFirst())).isEqualTo("change seats n4");
             assertThat(left.get(1).refusal()).contains("has not reached");
+            assertThat(left.get(1).action()).isEqualTo("trim audit trail");
             assertThat(left.subList(2, left.size()))
                     .hasSizeGreaterThan(1)
                     .allMatch(entry -> entry.action().equals("trim audit trail"));
             assertThat(left.getLast().target()).isEqualTo("through version " + through);
             assertThat(read(node, 0, false, 1000)).containsAll(left);
         }
+    }
+
+    @Test
+    void aTrimWaitsForTheEntriesThatAreOnTheirWayToTheStore() {
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(node -> node.tableDisk().hang(SECOND, false));
+        create(counters(diskTable("late")));
+
+        await(new Site(db).trimTrail(await(db.reads().versionAsync())));
+
+        cluster.runFor(3 * SECOND);
+        assertThat(read(manager(), 0, true, 1000)).map(AuditEntry::action).containsOnly("trim audit trail");
     }
 }

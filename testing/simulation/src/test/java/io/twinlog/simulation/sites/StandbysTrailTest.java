@@ -2,6 +2,7 @@ package io.twinlog.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.node.Node;
 import io.twinlog.node.activity.AuditEntry;
@@ -74,10 +75,7 @@ class StandbysTrailTest extends SiteScenario {
         List<Runnable> copies = east.nodes().stream().map(OldCopies::take).toList();
         pair.await(create(east, "extra"));
         pair.awaitSameTables();
-        east.nodes().forEach(SimulatedNode::kill);
-        copies.forEach(Runnable::run);
-        east.nodes().forEach(OldCopies::startRestored);
-        west.await("it stops", () -> pair.recordOf(west).problem().contains("--discard"));
+        goBackTo(copies);
         assertThat(entriesAfter(east, Version.ZERO, 1000))
                 .filteredOn(entry -> entry.concerns("last"))
                 .map(entry -> Version.parse(entry.version()).isBound())
@@ -90,6 +88,31 @@ class StandbysTrailTest extends SiteScenario {
         assertThat(entriesAfter(west, Version.ZERO, 1000))
                 .filteredOn(entry -> entry.action().startsWith("discarded"))
                 .hasSize(1);
+    }
+
+    @Test
+    @KnownBug(journal = "a-trim-hides-where-a-primary-went-back", failsWith = "the tables that the trail names")
+    void soItDoesIfThePrimaryWasTrimmedMeanwhile() {
+        pair.follow();
+        List<Runnable> copies = east.nodes().stream().map(OldCopies::take).toList();
+        pair.await(create(east, "extra"));
+        pair.awaitSameTables();
+        goBackTo(copies);
+        pair.await(pair.site(east).trimTrail(pair.await(pair.site(east).look()).version()));
+
+        pair.await(Sites.start(pair.site(west), pair.site(east), true));
+        pair.awaitPhase(west, Phase.FOLLOWING);
+
+        assertThat(tablesCreated(west, Version.ZERO))
+                .as("the tables that the trail names")
+                .isEmpty();
+    }
+
+    private void goBackTo(List<Runnable> copies) {
+        east.nodes().forEach(SimulatedNode::kill);
+        copies.forEach(Runnable::run);
+        east.nodes().forEach(OldCopies::startRestored);
+        west.await("it stops", () -> pair.recordOf(west).problem().contains("--discard"));
     }
 
     @Test
