@@ -7,4 +7,4 @@
 - **A wrong guess.** That one of the leader's connections still led to the ended node. There was no connection at all.
 - **Fix.** `OutgoingPeer` listens to its channel's close future. No other handler whose socket moves between threads relies on `channelInactive`. With only this class changed, none of 152 rounds showed it.
 - **Cost.** None.
-- **Test.** `EndedPeerTest.aConnectionThatEndsOnItsWayToItsWriterSaysSo`
+- **Test.** `OutgoingPeerTest.aConnectionThatEndsOnItsWayToItsWriterSaysSo`
