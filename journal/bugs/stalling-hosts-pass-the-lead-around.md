@@ -9,4 +9,5 @@
 - **Considered.** Judging by the load does not work: on those machines the loop was as busy at 60,000 a second as flat out. Either memory alone is wrong. A leader's own lossy link stalls each connection by itself, and one faltering zone makes all the others report stalls.
 - **Cost.** Where all hosts stall, a zone that really falters keeps the lead for about 6 s, and not 2.
 - **What is left.** A leader knows too little in its first half minute, so the lead may still move then. A host that is worse only under the leader's load is [still taken for sick](../sick-machines.md). The fix has not been run on such machines.
+  It does not touch elections on starved nodes. On a crowded machine, one heavy caller still changed the lock manager twice in one run and once in another, against never with light calls, and never in one run before the fix.
 - **Test.** `SickMachineTest.theLeadSoonSettlesOnHostsThatAllStallNowAndThen`.
