@@ -6,6 +6,6 @@
 - **A second cause** showed at full size, where two restarted nodes passed 670 MiB after the first fix. A node cuts only where its tables were flushed, and forgot those places in a restart. It then waited for twice the usual size.
 - **A wrong guess.** The oldest blob file is never freed, since it holds the node's identity. But that is one file of 6 MB, and it holds no other back.
 - **Fix.** `LogReclaimer` merges the range after each cut. The log keeps 416 MiB, which leaves room for its steps of 24 MiB and its other files. The same run then swung between 456 and 476 MiB.
-  After a restart, `OldEntries` reads the oldest entries to find places to cut. Storing the places would have needed rules for forks, eras and earlier releases.
+  After a restart, `OldEntries` reads the oldest entries to find places to cut. A node that was restarted under load then took at most 482 MiB, where it had taken 831. Storing the places would have needed rules for forks, eras and earlier releases.
 - **Cost.** A node needs a copy of the tables after missing 416 MiB of commits, where it was 512. Each cut brings a flush and a merge of a few megabytes in the background. A restarted node reads its old log once.
 - **Test.** `LogSpaceTest.aCutGivesItsRoomBackThoughNothingMoreIsWritten`, and `LogSizeTest` in the simulator.
