@@ -25,3 +25,30 @@ Six independent tests tried to break the fixes on real processes. They found 20 
 - A clustered Artemis run missed 2,973 messages whose only reader's broker had been stopped. It had no control.
 - By reading, `MergedFeed` may keep its reserve while a table that it holds back stays idle.
 - Not tried: real partitions between sites, brokers through a forced switch or through the ten minutes after which a cut-off node takes only root, a fault just after a trade of sources, kills of agents, and RabbitMQ clusters.
+
+## The second pass, at the limits
+
+Three independent tests of 3927fb3f found ten bugs, and two more of the day's fixes found ten. [The runs at full size](the-users-case.md) and [the fault tests](fault-tests-0.9.md) have their own files.
+
+| part | bugs | what held |
+| --- | --- | --- |
+| A record of clients | 1, of slowness | Nine records with 130 million calls, 292 faults and 18 resets. The largest had nine seats with TLS: 95.7 million calls at up to 787,000 a second, under 79 faults |
+| The core at its limits | 4 | Full memory tables under 15 faults, full disks, six damaged files, clocks from −60 to +300 years, and each limit of a request |
+| Backups, restores and upgrades, with credentials | 5 | 30 switches, some with real partitions. Each of 75,171 acknowledged commits was present or exported. 150 exact restores, and four upgrades that went back and forth |
+| The fixes of the standby, the trail and the disk log | 5, one of them a lost test | 13 kinds of refusal through a kill, a trim of 22,400 entries through a failover, and seven eras |
+| The fixes of the brokers | 5, three of them in scale-downs of Artemis | 16,073 messages of QoS 2 through five stops of Artemis, and 22,717 through moves and stops of Aedes |
+
+The mends of the last ten have had no independent test.
+
+### Its leads
+
+- Seven messages of QoS 2 came twice on a Redis that this release's adapter shared with that of 0.8.0.
+- After the quickest source's connections had dropped, a copy never used it again: 18 s against 12, seen once.
+- Three TLS warnings of a bad packet length appeared on delayed connections.
+- While the lock manager's zone stalled on a crowded machine, sound zones were put on probation.
+- A first write with a time to live to 1,020 tables in one transaction timed out after 60 s.
+- `--epoch-above 5000000000000` gives an epoch that the flag then refuses.
+- A seat that was killed just after a table's drop kept 459 MiB of log, where the others kept under 10.
+- `audit --follow` once exited with 5 when nodes died at its start. It repeats entries in a pair with a site at level 7.
+- A plain switch leaves a refused `change site` in the trail.
+- Not tried: tenants' caps, 100,000 leases, 30,000 clients, a peer that dies in a scale-down, and eras or changes of seats under the record of clients.
