@@ -31,6 +31,8 @@ public final class AuditReads {
 
     private static final int PAGE_BYTES = 256 << 10;
     private static final int MOST_ROWS = 2048;
+    private static final int MOST_SCANS = 8;
+    private static final Version AS_A_STANDBY = new Version(Generations.start(1), 0);
     private static final Version LAST = new Version(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** An empty credential or table stands for all. */
@@ -102,26 +104,37 @@ public final class AuditReads {
     }
 
     private CompletableFuture<Page> readNotes(Version until) {
+        return readNotes(query.after, until, 1);
+    }
+
+    private CompletableFuture<Page> readNotes(Version after, Version until, int scans) {
         CompletableFuture<Store.Page> found = new CompletableFuture<>();
         store.scan(
-                Keys.successor(AuditTrail.storeKey(query.after)),
+                Keys.successor(AuditTrail.storeKey(after)),
                 Keys.successor(AuditTrail.storeKey(until)),
                 MOST_ROWS,
                 PAGE_BYTES,
                 found::complete);
-        return found.thenApply(page -> {
-            Version reached = query.after;
+        return found.thenCompose(page -> {
+            Version reached = after;
             for (StoredRow row : page.rows()) {
                 if (entries.size() >= query.limit && !passesForThePrimarys(reached)) {
-                    return pageTo(reached, true);
+                    return CompletableFuture.completedFuture(pageTo(reached, true));
                 }
                 reached = Version.fromBytes(DiskKeys.keyOf(row.key()));
                 add(AuditEntry.ofNotes(reached, row.value()));
             }
-            if (!page.more() && passesForThePrimarys(reached) && Generations.of(disk.epoch()) > 0) {
-                reached = new Version(Generations.start(1), 0);
+            if (passesForThePrimarys(reached) && Generations.of(disk.epoch()) > 0) {
+                if (page.more() && scans == MOST_SCANS) {
+                    throw ErrorCode.TOO_LARGE.failure("this site has too many entries from before it became a standby"
+                            + " for one page. Read the later ones after version " + AS_A_STANDBY);
+                } else if (page.more()) {
+                    return readNotes(reached, until, scans + 1);
+                }
+                reached = AS_A_STANDBY;
             }
-            return page.more() || until.equals(LAST) ? pageTo(reached, page.more()) : pageTo(until, true);
+            return CompletableFuture.completedFuture(
+                    page.more() || until.equals(LAST) ? pageTo(reached, page.more()) : pageTo(until, true));
         });
     }
 

@@ -16,6 +16,7 @@ import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
 import io.twinlog.standby.Sites;
+import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +138,12 @@ class StandbysTrailTest extends SiteScenario {
     void itsOwnEarlyVersionsDoNotPassForThePrimarysAtAnySizeOfPage() {
         restart(west);
         pair.await(create(west, "own"));
+        // They take more than one scan of the store.
+        AuditWords words = new AuditWords("change seats", "n".repeat(30_000));
+        for (int number = 0; number < 20; number++) {
+            west.awaitLeader().node().activity().audit.addAction("ada", "", words, "");
+            west.runFor(Time.SECOND / 10);
+        }
         pair.await(Sites.start(pair.site(west), pair.site(east), true));
         pair.startLink();
         pair.awaitPhase(west, Phase.FOLLOWING);
