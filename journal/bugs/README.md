@@ -1049,4 +1049,4 @@ A bug that touches several parts stands under one of them.
 | [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Partly fixed |
 | [The wave once collapsed for a minute, with no fault](the-wave-once-collapsed-for-a-minute.md) | Open |
 | [Copies of keyed calls ended as unknown in a healthy cluster](keyed-copies-end-unknown-in-a-healthy-cluster.md) | Fixed |
-| [Small steps on wide, indexed rows froze every node](small-steps-on-wide-rows-froze-every-node.md) | Fixed |
+| [Small steps on wide, indexed rows froze every node](small-steps-on-wide-rows-froze-every-node.md) | Partly fixed |

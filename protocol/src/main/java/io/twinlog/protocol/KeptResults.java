@@ -32,6 +32,9 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
 
     private static final int SLOT_BITS = 62;
 
+    /** Redacting the place where a page ended is as much work as so many steps. */
+    private static final int PARTS_OF_AN_END = 4;
+
     /** Stands in place of the results. Its kind is none that exists, so a client that does not know it fails to read it. */
     private static final byte[] WITHHELD = {0, Byte.MAX_VALUE};
 
@@ -154,11 +157,9 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             Map<Integer, Long> indexed = indexedSlotsIn(steps);
             Map<Integer, Long> checksums = new HashMap<>();
             Map<Integer, Long> droppedBits = new HashMap<>();
-            Iterator<Long> ofEnds = steps.stream()
-                    .filter(step ->
-                            step.step() == TABLE_STEP && step instanceof StepResult.Tally && tableIdOf(step) == 0)
-                    .map(step -> ((StepResult.Tally) step).count())
-                    .iterator();
+            List<Long> ends = indexedSlotsOfEnds(steps);
+            onParts.accept(PARTS_OF_AN_END * ends.size());
+            Iterator<Long> ofEnds = ends.iterator();
             for (StepResult step : steps) {
                 Table table = step.step() == TABLE_STEP ? null : schema.withId(tableIdOf(step));
                 if (table == null ? step.step() != TABLE_STEP && showsRows(step) : !mayRead.test(table.name())) {
@@ -184,6 +185,17 @@ public record KeptResults(Version version, @Nullable List<StepResult> steps, Lis
             // They are withheld already, or their owner has written something else there.
             return withheld(kept);
         }
+    }
+
+    /** One for each step that tells where it ended. */
+    private static List<Long> indexedSlotsOfEnds(List<StepResult> steps) {
+        List<Long> slots = new ArrayList<>();
+        for (StepResult step : steps) {
+            if (step.step() == TABLE_STEP && step instanceof StepResult.Tally end && end.tableId() == 0) {
+                slots.add(end.count());
+            }
+        }
+        return slots;
     }
 
     /** By the table's id. A table is left out if its record does not tell, and one that has only a checksum cannot have lost any. */

@@ -110,10 +110,11 @@ public final class IndexBackfill implements Operation {
         }
         List<StoredRow> page = new ArrayList<>();
         byte[] end = TableRef.of(table).onDisk() ? next : null;
+        long defaultBytes = TableRef.of(table).onDisk() ? 0 : indexedDefaultBytes(table);
         bytes = 0;
         workspace.scan(TableRef.of(table), KeyRange.whole(table, after), rows, false, row -> {
             page.add(row);
-            bytes += row.key().length + row.value().length;
+            bytes += row.key().length + row.value().length + defaultBytes;
             return !reaches(page, end) && !isFull(page, end);
         });
         if (!workspace.missed().isEmpty()) {
@@ -124,6 +125,17 @@ public final class IndexBackfill implements Operation {
         endAt(reaches(page, end) ? end : isFull(page, end) ? page.getLast().key() : null);
         onRead.run();
         new IndexMaintainer(table).addExisting(workspace, index.id(), page);
+    }
+
+    /** A memory row that gains an entry has all its others made again, and those hold the defaults that the row itself may lack. */
+    private static long indexedDefaultBytes(Table table) {
+        return table.indexes().stream()
+                .filter(index -> index.state() != Index.State.FAILED)
+                .flatMap(index -> index.definition().columns().stream())
+                .mapToInt(table::slotOf)
+                .filter(table::isAdded)
+                .mapToLong(slot -> table.encodedDefaultAt(slot).length)
+                .sum();
     }
 
     private static boolean reaches(List<StoredRow> page, byte @Nullable [] end) {

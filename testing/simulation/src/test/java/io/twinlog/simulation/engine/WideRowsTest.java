@@ -5,6 +5,7 @@ import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.TableBuilder.memoryTable;
 import static io.twinlog.client.Terms.value;
 import static io.twinlog.protocol.ColumnType.INT64;
+import static io.twinlog.protocol.ColumnType.STRING;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,8 @@ import io.twinlog.client.TableBuilder;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.protocol.TableChange;
+import io.twinlog.protocol.Value;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -82,6 +85,28 @@ class WideRowsTest extends EngineScenario {
         assertThat(list(Scan.of("wide").index("i7")))
                 .extracting(row -> row.getLong("c1"))
                 .containsExactly((long) ROUNDS * STEPS);
+    }
+
+    @Test
+    void aBuildTakesFewRowsAtATimeIfTheirEntriesHoldLongDefaults() {
+        load(256, (steps, number) -> steps.put(MEMORY, id(numbered(number))));
+        List<String> columns = many(16, number -> "d" + number);
+        TableChange change = TableChange.NONE;
+        for (String column : columns) {
+            change = change.add(column, STRING, Value.of("x".repeat(480)));
+        }
+        await(db.tables().changeAsync(MEMORY, change));
+        many(
+                3,
+                number ->
+                        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("i" + number, columns, false))));
+        long before = await(increment(db, "a", MEMORY)).version().position();
+
+        await(db.tables().createIndexAsync(MEMORY, new IndexDefinition("last", columns, false)));
+
+        long commits = await(increment(db, "a", MEMORY)).version().position() - before;
+        assertThat(commits).isGreaterThan(16);
+        assertThat(ids(Scan.of(MEMORY).index("last"))).hasSize(257);
     }
 
     @Test
