@@ -5,19 +5,15 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.ports.NodeLog;
 import io.twinlog.transactions.execute.SiteOperations;
 import io.twinlog.transactions.state.SiteRecord;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
 /** Runs {@link SiteOperations#beginEpoch} for a primary that has another site. */
 final class SiteKeeper {
     private static final Logger LOG = NodeLog.of(SiteKeeper.class);
-    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EngineContext context;
     private final OwnCalls ownCalls;
-    private long pauseNanos = FIRST_PAUSE_NANOS;
-    private long dueAtNanos = Long.MIN_VALUE;
+    private final Attempts attempts = new Attempts();
 
     SiteKeeper(EngineContext context, OwnCalls ownCalls) {
         this.context = context;
@@ -32,12 +28,11 @@ final class SiteKeeper {
         }
         SiteRecord site = context.disk().site(clusterId);
         boolean awaits = site.awaitsOtherIn(context.memory().epoch());
-        if (nowNanos >= dueAtNanos && (awaits || site.marks().confirmedEpoch() == 0)) {
-            dueAtNanos = Long.MAX_VALUE;
+        if (attempts.isDue(nowNanos) && (awaits || site.marks().confirmedEpoch() == 0)) {
+            attempts.begin();
             ownCalls.run(SiteOperations.beginEpoch(), failure -> {
                 if (failure.isPresent()) {
-                    dueAtNanos = context.clock().nowNanos() + pauseNanos;
-                    pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+                    attempts.allowAnother(context.clock().nowNanos());
                 } else if (awaits) {
                     LOG.info("For now, {}", site.waitIn(context.memory().epoch()));
                 }

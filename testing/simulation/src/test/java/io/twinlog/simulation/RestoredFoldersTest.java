@@ -76,14 +76,7 @@ class RestoredFoldersTest {
 
     @Test
     void anOrderOfUnknownOutcomeMayStillTakeEffectAndLosesNothingOnDisk() {
-        start(Long.getLong("seed", 1), 5);
-        List<SimulatedNode> lost = all.subList(3, 5);
-        beginAnEraThatNobodyHearsOf(all.getFirst(), lost);
-
-        cluster.heal();
-        cluster.isolate(lost);
-        cluster.runFor(10 * SECOND);
-        cluster.heal();
+        letALateEraArrive();
 
         expectCounts(1, 0);
     }
@@ -91,6 +84,12 @@ class RestoredFoldersTest {
     @Test
     @KnownBug(journal = "a-failed-order-leaves-an-era", failsWith = "expected: 1L")
     void anOrderThatRanOutOfTimeEmptiesNoMemoryTableLater() {
+        letALateEraArrive();
+
+        expectCounts(1, 1);
+    }
+
+    private void letALateEraArrive() {
         start(Long.getLong("seed", 1), 5);
         List<SimulatedNode> lost = all.subList(3, 5);
         beginAnEraThatNobodyHearsOf(all.getFirst(), lost);
@@ -99,8 +98,6 @@ class RestoredFoldersTest {
         cluster.isolate(lost);
         cluster.runFor(10 * SECOND);
         cluster.heal();
-
-        expectCounts(1, 1);
     }
 
     private void beginAnEraThatNobodyHearsOf(SimulatedNode old, List<SimulatedNode> lost) {
