@@ -29,6 +29,7 @@ import io.twinlog.raft.RaftLog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -326,9 +327,9 @@ public final class DiskReplica {
         }
     }
 
-    /** Why the disk has no tables, while it keeps its vote; empty otherwise. */
-    String lossOfTables() {
-        return lostTables == null ? "" : lostTables.reason;
+    /** Empty unless the disk has no tables, and keeps its vote. */
+    Optional<LostTables> lostTables() {
+        return Optional.ofNullable(lostTables);
     }
 
     private void noteDamage(Store store, String detail) {

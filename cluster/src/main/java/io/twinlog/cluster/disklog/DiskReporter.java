@@ -158,11 +158,7 @@ public final class DiskReporter {
             return "this node cannot write to its disk, and goes on by itself once it can: " + writeFailure.detail();
         }
         return switch (replica.phase()) {
-            case OPENING ->
-                replica.lossOfTables().isEmpty()
-                        ? "this node is reading its disk"
-                        : "this node needs a copy of the disk tables from another seat, because "
-                                + replica.lossOfTables();
+            case OPENING -> replica.lostTables().map(LostTables::obstacle).orElse("this node is reading its disk");
             case BLANK, ORPHANED -> {
                 String obstacle = founding.obstacle(Objects.requireNonNull(replica.identity()));
                 yield obstacle.isEmpty() ? "the cluster is being founded" : obstacle;

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * A disk whose log is sound, and whose tables cannot be opened or are gone. All that its voter has promised is in the log, and the
@@ -85,6 +86,31 @@ final class LostTables {
     /** Whether a copy can be had, and every seat that runs has had time to say that none is needed. */
     boolean isTimeToCopy() {
         return hasListened() && answering().stream().anyMatch(this::isSource);
+    }
+
+    /** What the disk waits for, and what ends the wait if no copy is to be had. */
+    String obstacle() {
+        String need = "this node needs a copy of the disk tables from another seat, because " + reason;
+        List<Peer> present = answering().stream().filter(Peer::inTouch).toList();
+        if (!hasListened() || present.stream().anyMatch(this::isSource)) {
+            return need;
+        }
+        String unknown = peers.seated().stream()
+                .filter(peer -> !present.contains(peer) || mayYetBeASource(peer))
+                .map(peer -> peer.seat)
+                .sorted()
+                .collect(Collectors.joining(", "));
+        return need
+                + (unknown.isEmpty()
+                        ? ". No other seat has tables that its log continues. Restore"
+                        : ". Only " + unknown + " may have one. If that is lost for good, restore")
+                + " a backup, or go on from one disk with: twinlog recover";
+    }
+
+    private static boolean mayYetBeASource(Peer peer) {
+        DiskPhase phase = peer.standing().diskPhase();
+        return phase == DiskPhase.OPENING
+                || (phase == DiskPhase.ACTIVE && !peer.standing().diskHealthy());
     }
 
     /**

@@ -168,9 +168,29 @@ class FailingDisksTest {
         damaged.restart();
         all.world.runFor(20 * SECOND);
 
-        assertThat(damaged.cluster.status().waitingFor()).contains("needs a copy of the disk tables");
+        assertThat(damaged.cluster.status().waitingFor())
+                .contains("needs a copy of the disk tables", "Only " + source.host.name() + " may have one");
         all.network.heal();
         all.expectAgreement(all.nodes);
+    }
+
+    @Test
+    void itNamesTheWayOutIfTheOnlyOtherTablesEndBeforeItsLog() {
+        ToyCluster all = ToyCluster.running(1, 3);
+        ToyNode damaged = all.leader();
+        ToyNode replaced = all.followers().getFirst();
+        all.isolate(List.of(all.followers().getLast()));
+        all.world.runFor(60 * SECOND);
+        List.of(damaged, replaced).forEach(ToyNode::kill);
+        replaced.wipe();
+        damaged.tableDisk.corrupt();
+
+        all.network.heal();
+        List.of(damaged, replaced).forEach(ToyNode::start);
+        all.world.runFor(20 * SECOND);
+
+        assertThat(damaged.cluster.status().waitingFor())
+                .contains("needs a copy of the disk tables", "No other seat has", "twinlog recover");
     }
 
     @Test
