@@ -28,6 +28,7 @@ A bug that touches several parts stands under one of them.
 | [The lead stayed in a lossy zone once every other had given it up](the-lead-does-not-return-to-a-mended-zone.md) | Fixed |
 | [`--disk-restored` began no era if the last one was ahead of the clocks](no-era-behind-one-that-is-ahead-of-the-clocks.md) | Fixed |
 | [A bad block that the opening needed cost a vote that the others needed](a-bad-block-that-the-opening-needs-costs-a-vote.md) | Fixed |
+| [A seat with lost tables waited for ever, and named no way out](a-wait-for-tables-named-no-way-out.md) | Fixed |
 | [A bad block that was met during another seat's rebuild ended the cluster](a-bad-block-in-a-rebuild-ends-the-cluster.md) | Fixed |
 | [A seat that restarts quickly is compared a minute late](a-short-restart-is-compared-late.md) | Fixed |
 | [A bad block with the last rows kept the tables from opening](opening-the-tables-reads-their-last-row.md) | Fixed |
@@ -701,6 +702,7 @@ A bug that touches several parts stands under one of them.
 | [A broker that missed one clean start ignored the next](a-broker-that-missed-one-end-ignores-the-next.md) | Fixed |
 | [A broker that started just after a reset doubled a message of QoS 2](a-new-broker-takes-a-live-one-for-dead-after-a-reset.md) | Fixed |
 | [A broker that was behind missed a change of a user that had been undone](a-running-broker-misses-an-undone-change.md) | Fixed |
+| [An era closed every device](an-era-closed-every-device.md) | Fixed |
 | [A broker that was given only the seat that a restore left behind never found the new cluster](b7-broker-knows-only-the-seat-left-behind.md) | Fixed |
 | [A change of a user that was undone while its agent was down closed nothing](an-undone-change-of-a-user-is-missed.md) | Fixed |
 | [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |

@@ -6,6 +6,6 @@
 
 **Fix.** Each `UserLoss` that the watch brings ends the logins from before it, as it would a resumption. After a gap, `UserHistory` reads the missing losses from the change log. If that lacks them too, every login from before ends.
 
-**Cost.** Devices must connect again after a gap that the log cannot fill: their broker was cut off for longer than it lasts, the table of users was replaced, the disks went back, or nodes were found to differ.
+**Cost.** Devices must connect again after a gap that the log cannot fill: their broker was cut off for longer than it lasts, the table of users was replaced, or the cluster was restored. [An era no longer counts](an-era-closed-every-device.md).
 
 **Test.** `UndoneChangesTest`.

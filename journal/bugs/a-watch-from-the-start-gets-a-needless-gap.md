@@ -12,5 +12,6 @@
 - **How it showed.** After a reset, an HTTP watch from 1.0 whose prefix named several columns still got a gap, since no node gave the names of that time.
 - **Cause.** `FormerTables` knows columns only from the first commit on. Taking the oldest stored ones for any earlier version was tried, and gave later names to old changes where 0.6.0 had forgotten some.
 - **Fix.** The [stored version of the migration](a-watch-from-before-the-migration.md) shows whether any table was made below feature level 7. If none was, and the log has every commit, a version before the first commit has that commit's names.
-- **Still open.** A cluster that began below level 7 keeps the gap, for as long as its change log has its first commit. Its stored names may be later ones if 0.6.0 forgot some, and `FormerTables` cannot tell. The log's first commit could, but nothing reads it for that.
-- **Tests.** `ChangeLogTest.norDoesOneWhosePrefixNamesSeveralColumns`, and `evenIfTheClusterBeganAtLevel6`, which is expected to fail.
+  So it has in an older cluster whose former definitions take 128 KiB or less. Beside such a log, 0.6.0 forgot one only past 512 KiB, and none takes 384 KiB.
+- **Still open.** A cluster that began below level 7, and has replaced more than that, keeps the gap for as long as its change log has its first commit. Its stored names may be later ones if 0.6.0 forgot some, and `FormerTables` cannot tell. The log's first commit could, but nothing reads it for that.
+- **Tests.** `ChangeLogTest.norDoesOneWhosePrefixNamesSeveralColumns` and `evenIfTheClusterBeganAtLevel6`, and `orBoth`, which is expected to fail.

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from the change log what users lost while nobody followed them, even if that was undone. The
- * resumptions of a restart share their reads of the log. It lives on the thread of the logins.
+ * resumptions of a restart share their reads of the log. What an era has undone shows in the present rows, which
+ * every gap and every resumption reads. It lives on the thread of the logins.
  */
 final class UserHistory {
     /** Resumptions come in waves, and a replay that is still open serves the next at once. */
@@ -123,7 +124,7 @@ final class UserHistory {
         Replay(Version start) {
             this.start = start;
             this.through = start;
-            this.watch = db.watchAsync(List.of(table), start, event -> whileCurrent(() -> onEvent(event)));
+            this.watch = db.replayAsync(table, start, event -> whileCurrent(() -> onEvent(event)));
             var unused = watch.whenComplete((begun, error) -> {
                 if (error != null) {
                     whileCurrent(() -> onFailure(error));

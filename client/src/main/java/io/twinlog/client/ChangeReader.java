@@ -30,6 +30,9 @@ final class ChangeReader {
     final Calls calls;
     final List<String> tables;
     private final List<Value> prefix;
+    /** See {@link Twinlog#replayAsync}. */
+    private final boolean isReplay;
+
     private final Mailbox mailbox;
     private final Consumer<WatchEvent> listener;
 
@@ -59,11 +62,18 @@ final class ChangeReader {
     /** Until when it counts as waiting for a node that was too busy for the last call. */
     private volatile long awaitsTurnUntil;
 
-    ChangeReader(Calls calls, List<String> tables, List<Value> prefix, Mailbox mailbox, Consumer<WatchEvent> listener) {
+    ChangeReader(
+            Calls calls,
+            List<String> tables,
+            List<Value> prefix,
+            boolean isReplay,
+            Mailbox mailbox,
+            Consumer<WatchEvent> listener) {
         this.calls = calls.inEpoch(0).onAnyNode().regardless();
         this.patienceNanos = calls.timeoutNanos();
         this.tables = tables;
         this.prefix = prefix;
+        this.isReplay = isReplay;
         this.mailbox = mailbox;
         this.listener = listener;
     }
@@ -120,14 +130,16 @@ final class ChangeReader {
         declinedBytes = 0;
         long askedAt = calls.timing().now();
         return calls.withTimeout(Duration.ofNanos(patienceNanos))
-                .call(new Command.ReadChanges(tables, prefix, through, until, seen).withCredit(credit.bytes()))
+                .call(new Command.ReadChanges(tables, prefix, through, until, seen)
+                        .withCredit(credit.bytes())
+                        .asReplay(isReplay))
                 .whenComplete((result, error) -> allowForRead(calls.timing().now() - askedAt, error != null))
                 .whenComplete((result, error) -> noteAnswer(error))
                 .thenApply(result -> {
                     ChangePage page = ChangePageCodec.decode(result.encoded());
                     credit.onPage(
                             page.through().compareTo(until) < 0, calls.timing().now() - askedAt);
-                    return mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
+                    return !isReplay && mayRepeat(page) ? ChangePage.gapThrough(page.through(), page.seen()) : page;
                 });
     }
 

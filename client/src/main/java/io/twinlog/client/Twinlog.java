@@ -232,7 +232,16 @@ public final class Twinlog implements AutoCloseable {
 
     public CompletableFuture<Watch> watchAsync(
             List<String> tables, @Nullable Version after, Consumer<WatchEvent> listener) {
-        return Watch.open(calls, tables.stream().distinct().toList(), after, listener);
+        return Watch.open(calls, tables.stream().distinct().toList(), after, false, listener);
+    }
+
+    /**
+     * For brokers: a watch of a disk table for a listener that reads the present rows by itself, and only asks what happened on the
+     * way. From protocol version 7, an era or a divergence is no gap. It then lacks the commits that the disks have lost, and
+     * does not say so. A commit that a reset has moved may come although it was before a plain version.
+     */
+    public CompletableFuture<Watch> replayAsync(String table, Version after, Consumer<WatchEvent> listener) {
+        return Watch.open(calls, List.of(table), after, true, listener);
     }
 
     /** For {@code twinlog backup --follow}: the first disk commits after one version and up to another, in its own format. */
@@ -242,8 +251,8 @@ public final class Twinlog implements AutoCloseable {
 
     /** The same in pages of up to so many bytes, from protocol version 6. */
     public CompletableFuture<byte[]> readChangeLogAsync(Version after, Version until, int pageBytes) {
-        return calls.call(
-                        new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN, pageBytes))
+        return calls.call(new Command.ReadChanges(
+                        List.of(), List.of(), after, until, HistoryPosition.UNKNOWN, pageBytes, false))
                 .thenApply(Result::encoded);
     }
 

@@ -138,7 +138,7 @@ public final class Watch implements AutoCloseable {
 
     /** Watches several tables, which are all in memory or all on disk. */
     static CompletableFuture<Watch> open(
-            Calls calls, List<String> names, @Nullable Version after, Consumer<WatchEvent> listener) {
+            Calls calls, List<String> names, @Nullable Version after, boolean isReplay, Consumer<WatchEvent> listener) {
         List<String> tables = names.stream().distinct().toList();
         if (tables.isEmpty()) {
             throw TwinlogException.of(ErrorCode.BAD_REQUEST, "a watch needs a table");
@@ -150,7 +150,8 @@ public final class Watch implements AutoCloseable {
             boolean inMemory = areInMemory(tables, after, schema);
             Function<Watch, Source> source = watch -> inMemory
                     ? new MergedFeed(calls, tables, after, mailbox, watch)
-                    : new ChangeFeed(watch.reader(tables, List.of()), calls, after, watch::onStarted, watch::refuse);
+                    : new ChangeFeed(
+                            watch.reader(tables, List.of(), isReplay), calls, after, watch::onStarted, watch::refuse);
             return new Watch(calls, mailbox, listener, source).begin();
         });
     }
@@ -191,8 +192,8 @@ public final class Watch implements AutoCloseable {
         return started;
     }
 
-    private ChangeReader reader(List<String> tables, List<Value> prefix) {
-        return new ChangeReader(calls, tables, prefix, mailbox, this::tell);
+    private ChangeReader reader(List<String> tables, List<Value> prefix, boolean isReplay) {
+        return new ChangeReader(calls, tables, prefix, isReplay, mailbox, this::tell);
     }
 
     void refuse(Throwable cause) {
@@ -350,7 +351,7 @@ public final class Watch implements AutoCloseable {
             this.eager = eager;
             // The change log is read by whole columns, and the listener leaves out the rest.
             int whole = what.prefix().size() - (what.lastIsStart() ? 1 : 0);
-            ChangeReader reader = reader(List.of(what.table()), what.prefix().subList(0, whole));
+            ChangeReader reader = reader(List.of(what.table()), what.prefix().subList(0, whole), false);
             filler = new GapFiller(reader, this, this::cancel);
             subscription = new Subscription(
                             what.table(), what.prefix(), what.after(), calls.terms(), eager, eager ? this : filler)

@@ -111,6 +111,7 @@ public sealed interface Command {
      * @param prefix leading key columns, if there is one table
      * @param seen what the watcher knows of the epoch of {@code after}. That of another epoch is ignored
      * @param creditBytes from version 6: the size of page that a distant watcher wants, or zero for the usual one
+     * @param isReplay from version 7: an era or a divergence is no gap, since the reader takes no row's present state from the log
      */
     record ReadChanges(
             List<String> tables,
@@ -118,7 +119,8 @@ public sealed interface Command {
             Version after,
             Version until,
             HistoryPosition seen,
-            int creditBytes)
+            int creditBytes,
+            boolean isReplay)
             implements Local {
         public static final int USUAL_BYTES = 128 << 10;
 
@@ -127,11 +129,19 @@ public sealed interface Command {
 
         public ReadChanges(
                 List<String> tables, List<Value> prefix, Version after, Version until, HistoryPosition seen) {
-            this(tables, prefix, after, until, seen, 0);
+            this(tables, prefix, after, until, seen, 0, false);
         }
 
         public ReadChanges withCredit(int bytes) {
-            return new ReadChanges(tables, prefix, after, until, seen, bytes > USUAL_BYTES ? bytes : 0);
+            return new ReadChanges(tables, prefix, after, until, seen, bytes > USUAL_BYTES ? bytes : 0, isReplay);
+        }
+
+        public ReadChanges asReplay(boolean replays) {
+            return new ReadChanges(tables, prefix, after, until, seen, creditBytes, replays);
+        }
+
+        public ReadChanges from(Version start, HistoryPosition known) {
+            return new ReadChanges(tables, prefix, start, until, known, creditBytes, isReplay);
         }
 
         public boolean isForBackup() {

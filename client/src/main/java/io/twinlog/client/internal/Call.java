@@ -9,6 +9,7 @@ import io.twinlog.protocol.Storage;
 import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Footprint;
+import io.twinlog.protocol.wire.Wire;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -242,7 +243,8 @@ public abstract class Call extends Flight {
 
     private Command commandFor(Connection to) {
         if (command instanceof Command.ReadChanges read) {
-            return read.withCredit(Math.min(read.creditBytes(), to.mostPageBytes()));
+            return read.withCredit(Math.min(read.creditBytes(), to.mostPageBytes()))
+                    .asReplay(read.isReplay() && to.version >= Wire.RELEASE_0_9_VERSION);
         } else if (statement == null || !statement.reused()) {
             return command;
         }

@@ -115,7 +115,7 @@ final class DiskWaits {
                 + " Bringing back " + seats
                 + " ends the wait. So does this command, which loses nothing unless a data folder is an old copy or"
                 + " the wrong one. But if the memory tables are gone, only the root token then works until you confirm the"
-                + " credentials, watches get a gap, and brokers close their devices. The command is: " + command;
+                + " credentials, watches get a gap, and RabbitMQ loses its connections. The command is: " + command;
     }
 
     private List<String> outOfTouch() {

@@ -1,5 +1,6 @@
 package io.twinlog.node.leader;
 
+import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.HistoryId;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.BackupProgress;
@@ -103,6 +104,7 @@ public final class ChangeLogKeeper {
                 || kept > 0
                 || (byTime && log().bytesFrom(segments.getFirst()) > 0)
                 || !hasNamedHistory
+                || (keepsThroughEras() && !log().isKeptThroughEras())
                 || invalidatedAt.compareTo(log().trustedAfter()) > 0
                 || !reported.equals(BackupProgress.NONE)) {
             propose(
@@ -132,10 +134,15 @@ public final class ChangeLogKeeper {
                 opensSegment,
                 firstSegment,
                 log().backups().updatedBy(reported),
-                history().random());
+                history().random(),
+                keepsThroughEras());
         reported = BackupProgress.NONE;
         hasNamedHistory = true;
         proposedIndex = context.logs().proposeDisk(order.encode());
+    }
+
+    private boolean keepsThroughEras() {
+        return context.memory().hasReached(FeatureLevel.RELEASE_0_9);
     }
 
     private HistoryId history() {

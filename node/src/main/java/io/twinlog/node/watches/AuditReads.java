@@ -73,8 +73,7 @@ public final class AuditReads {
         this.disk = disk;
         this.log = disk.changeLog();
         this.query = query;
-        this.logStart =
-                log.hasBegun() ? log.segments().getFirst().after() : log.head().version();
+        this.logStart = log.start();
     }
 
     /** @param head the store has the change log up to here */

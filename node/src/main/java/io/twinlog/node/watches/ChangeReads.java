@@ -141,13 +141,7 @@ public final class ChangeReads {
     private Command.ReadChanges pastAPlannedSwitch(Command.ReadChanges command) {
         return takeoverOf(command)
                 .filter(takeover -> !takeover.mayHaveLost())
-                .map(takeover -> new Command.ReadChanges(
-                        command.tables(),
-                        command.prefix(),
-                        takeover.start(),
-                        command.until(),
-                        HistoryPosition.UNKNOWN,
-                        command.creditBytes()))
+                .map(takeover -> command.from(takeover.start(), HistoryPosition.UNKNOWN))
                 .orElse(command);
     }
 
@@ -165,15 +159,7 @@ public final class ChangeReads {
                 .flatMap(name -> schema.find(name).stream())
                 .anyMatch(table ->
                         schema.identities().of(table.id()).nameFreedAt().epoch() > 0);
-        return hadPredecessor
-                ? command
-                : new Command.ReadChanges(
-                        command.tables(),
-                        command.prefix(),
-                        log.segments().getFirst().after(),
-                        command.until(),
-                        command.seen(),
-                        command.creditBytes());
+        return hadPredecessor ? command : command.from(log.start(), command.seen());
     }
 
     private void checkFit() {
@@ -332,22 +318,37 @@ public final class ChangeReads {
         Command.ReadChanges command = call.command;
         ChangeLog log = disk.changeLog();
         List<Table> tables = tablesOf(command);
-        if (log.reaches(command.after())
-                && tables.stream().noneMatch(table -> schema().identities().isDropInDoubt(table.id(), command.after()))
-                && (command.isForBackup() || !mayHaveSeenWrongRows(command.after(), command.seen()))) {
+        if (mayGoOn(command)
+                && tables.stream()
+                        .noneMatch(table -> schema().identities().isDropInDoubt(table.id(), command.after()))) {
             tables.forEach(table -> memory.get().tables().quarantine().check(TableRef.of(table)));
             memory.get().tables().quarantine().check(TableRef.CHANGE_LOG);
             return false;
         }
         Version end = takeoverOf(command).map(Takeover::start).orElse(call.until);
+        HistoryPosition seen = end.epoch() < log.start().epoch()
+                ? HistoryPosition.UNKNOWN
+                : ChangeLogSlice.seenOf(end, disk, memory.get().published());
         succeed(
                 call,
                 command.isForBackup()
                         ? new RedoPage(true, command.until(), log.head(), 0, List.of()).encode()
-                        : ChangePageCodec.encode(ChangePage.gapThrough(
-                                end,
-                                ChangeLogSlice.seenOf(end, disk, memory.get().published()))));
+                        : ChangePageCodec.encode(ChangePage.gapThrough(end, seen)));
         return true;
+    }
+
+    private boolean mayGoOn(Command.ReadChanges command) {
+        ChangeLog log = disk.changeLog();
+        Version after = command.after();
+        if (command.isForBackup()) {
+            return log.reaches(after);
+        } else if (command.isReplay() && after.compareTo(log.trustedAfter()) < 0) {
+            // What a site has logged as a standby lacks the old rows, and merges commits.
+            return log.canReplayFrom(after)
+                    && Generations.of(after.epoch()) == Generations.of(disk.epoch())
+                    && !Generations.isStandby(after.epoch());
+        }
+        return log.reaches(after) && !mayHaveSeenWrongRows(after, command.seen());
     }
 
     private boolean mayHaveSeenWrongRows(Version after, HistoryPosition seen) {

@@ -155,7 +155,10 @@ public final class EncodedCall {
 
     /** Whether it reads the change log or past tables. */
     public boolean readsThePast() {
-        return tag == Tags.READ_PAST_TABLES || tag == Tags.READ_CHANGES || tag == Tags.READ_MANY_CHANGES;
+        return tag == Tags.READ_PAST_TABLES
+                || tag == Tags.READ_CHANGES
+                || tag == Tags.READ_MANY_CHANGES
+                || tag == Tags.REPLAY_CHANGES;
     }
 
     public boolean hasProgram() {

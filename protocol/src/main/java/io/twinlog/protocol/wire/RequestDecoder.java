@@ -120,14 +120,15 @@ public final class RequestDecoder {
                         Version.read(in),
                         list(in, ByteSource::readVarInt, Limits.TABLES, "tables in a request"),
                         list(in, ByteSource::readString, Limits.TABLES, "tables in a request"));
-            case Tags.READ_CHANGES, Tags.READ_MANY_CHANGES ->
+            case Tags.READ_CHANGES, Tags.READ_MANY_CHANGES, Tags.REPLAY_CHANGES ->
                 new Command.ReadChanges(
                         list(in, ByteSource::readString, Limits.TABLES_PER_WATCH, "tables in a watch"),
                         prefix(in),
                         Version.read(in),
                         Version.read(in),
                         HistoryPosition.read(in),
-                        tag == Tags.READ_CHANGES ? 0 : in.readVarInt());
+                        tag == Tags.READ_CHANGES ? 0 : in.readVarInt(),
+                        tag == Tags.REPLAY_CHANGES);
             case Tags.SITE -> new Command.Site(in.readBytes(), in.readBoolean());
             case Tags.ADMIN -> new Command.Admin(in.readString(), in.readString());
             default -> throw new MalformedException("no command has the tag " + tag);

@@ -134,11 +134,11 @@ public final class RequestEncoder {
             read.after().write(out);
             read.until().write(out);
             read.seen().write(out);
-            if (read.creditBytes() == 0) {
+            if (read.creditBytes() == 0 && !read.isReplay()) {
                 return Tags.READ_CHANGES;
             }
             out.writeVarLong(read.creditBytes());
-            return Tags.READ_MANY_CHANGES;
+            return read.isReplay() ? Tags.REPLAY_CHANGES : Tags.READ_MANY_CHANGES;
         } else if (command instanceof Command.Admin admin) {
             Texts.requireWellFormed(admin.argument());
             out.writeString(admin.action()).writeString(admin.argument());

@@ -32,6 +32,7 @@ final class Tags {
     static final int FINISH_DRAFT = 17;
     static final int READ_MANY_CHANGES = 18;
     static final int SITE = 24;
+    static final int REPLAY_CHANGES = 25;
     static final int WATCH_STARTS_WITH = 20;
 
     static final int ROW_STEP = 1;

@@ -91,7 +91,8 @@ final class RandomMessages {
                                 version(),
                                 version(),
                                 new HistoryPosition(new HistoryId(count(), random.nextLong()), count()),
-                                random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE));
+                                random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE),
+                                random.nextBoolean());
             case 11 ->
                 random.nextBoolean()
                         ? new Command.Admin(text(), text())

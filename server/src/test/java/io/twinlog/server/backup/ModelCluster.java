@@ -104,7 +104,7 @@ final class ModelCluster {
         BackupProgress progress =
                 disk.changeLog().backups().updatedBy(new BackupProgress(Map.of(follower, followed), 0, 0));
         apply(new DiskCommand.TendChangeLog(
-                disk.registration(), wallMillis(), new Version(disk.epoch(), 0), false, 0, progress, 1));
+                disk.registration(), wallMillis(), new Version(disk.epoch(), 0), false, 0, progress, 1, false));
     }
 
     /** Writes a row, or drops the table and makes another. Returns the version that settling will give it. */

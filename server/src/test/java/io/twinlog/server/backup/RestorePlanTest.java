@@ -138,7 +138,7 @@ class RestorePlanTest {
         disk.unload();
         disk.reset(1, 1, new WriteBatch());
         apply(new DiskCommand.Register(1));
-        apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
+        apply(new DiskCommand.TendChangeLog(1, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1, false));
         positions.add(disk.changeLog().head());
     }
 

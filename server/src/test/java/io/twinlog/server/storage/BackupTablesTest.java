@@ -167,7 +167,7 @@ class BackupTablesTest {
         Path backup = backUpEffects(Long.MAX_VALUE, FeatureLevel.RELEASE_0_7, data);
         state.reset(state.applied() + 1, 1, effects);
         apply(new DiskCommand.Register(2));
-        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
+        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1, false));
         ByteSink writes = new ByteSink();
         Writes.append(writes, TableRef.AUDIT_TRAIL, new Version(1, 1).toBytes(), new byte[1], null);
         apply(new DiskCommand.Commit(2, new CallId(0, 0), new byte[0], null, writes.toByteArray()));
@@ -197,7 +197,7 @@ class BackupTablesTest {
 
     private LoggedCommit emptyCommitOfThisEpoch() {
         apply(new DiskCommand.Register(2));
-        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1));
+        apply(new DiskCommand.TendChangeLog(2, 500, new Version(1, 0), false, 0, BackupProgress.NONE, 1, false));
         ByteSink writes = new ByteSink();
         Writes.append(writes, TableRef.of(users), key("absent"), null, null);
         apply(new DiskCommand.Commit(2, new CallId(0, 0), new byte[0], null, writes.toByteArray()));
@@ -214,7 +214,7 @@ class BackupTablesTest {
 
     /** The files of changes have the two commits that are now unsettled. */
     private void restorePresuming(Path backup, Path data) throws IOException {
-        apply(new DiskCommand.TendChangeLog(1, 500, new Version(0, 2), false, 0, BackupProgress.NONE, 1));
+        apply(new DiskCommand.TendChangeLog(1, 500, new Version(0, 2), false, 0, BackupProgress.NONE, 1, false));
         apply(new DiskCommand.Settle(1, List.of(3L, 4L), List.of(), List.of()));
         List<byte[]> newestFirst = changeLogNewestFirst();
         List<RedoRecord> commits = List.of(

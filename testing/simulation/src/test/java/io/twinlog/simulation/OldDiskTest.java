@@ -161,7 +161,7 @@ class OldDiskTest {
                         "Bringing back n6, n7, n8, n9",
                         "loses nothing unless",
                         "only the root token",
-                        "close their devices");
+                        "RabbitMQ loses its connections");
         assertThat(cluster.world().trace().count(Coverage.CLUSTER_WAITS)).isPositive();
 
         all.subList(5, 8).forEach(SimulatedNode::start);

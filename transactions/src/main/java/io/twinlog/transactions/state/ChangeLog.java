@@ -5,6 +5,7 @@ import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.HistoryId;
+import io.twinlog.protocol.HistoryPosition;
 import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,8 +68,13 @@ public final class ChangeLog {
     /** A table or index that is gone, and whose changes a continuous backup has yet to take. */
     private record Drop(int tableId, Version version) {}
 
-    /** The oldest first. The last is open, and there is none until the log has begun. */
+    /** The oldest first. The last is open, and there is none until the log has first begun. */
     private final List<Segment> segments = new ArrayList<>();
+
+    /** The segments with lower numbers are from before the log began again in an era. Only a replay reads those. */
+    private int firstOfEra;
+
+    private boolean isKeptThroughEras;
 
     private final List<Drop> drops = new ArrayList<>();
     private ChangePosition head = new ChangePosition(Version.ZERO, 0, 0, 0);
@@ -80,9 +86,23 @@ public final class ChangeLog {
     private BackupProgress backups = BackupProgress.NONE;
 
     public boolean hasBegun() {
-        return !segments.isEmpty();
+        return !segments.isEmpty() && segments.getLast().number >= firstOfEra;
     }
 
+    public boolean isKeptThroughEras() {
+        return isKeptThroughEras;
+    }
+
+    /** The version after which it begins for watches and backups, or zero. */
+    public Version start() {
+        return hasBegun() ? first().after : Version.ZERO;
+    }
+
+    private Segment first() {
+        return segments.get(Math.max(0, firstOfEra - segments.getFirst().number));
+    }
+
+    /** With those of earlier eras. */
     public List<Segment> segments() {
         return Collections.unmodifiableList(segments);
     }
@@ -100,14 +120,21 @@ public final class ChangeLog {
         return epochs;
     }
 
-    /** Whether it has every settled commit after this version. */
+    /** Whether it has every settled commit after this version, and has not begun again since. */
     public boolean reaches(Version version) {
-        return hasBegun() && version.compareTo(segments.getFirst().after) >= 0;
+        return hasBegun() && version.compareTo(start()) >= 0;
+    }
+
+    /** Whether it has every settled commit after this version, apart from any that the disks have lost. */
+    public boolean canReplayFrom(Version version) {
+        return hasBegun()
+                && version.compareTo(segments.getFirst().after) >= 0
+                && epochs.includes(version.epoch(), HistoryPosition.UNKNOWN);
     }
 
     /** Whether it began before the cluster's first disk commit, and still has that. */
     public boolean hasEveryCommit() {
-        return startIndex() == 0 && segments.getFirst().after.epoch() == 1;
+        return startIndex() == 0 && start().epoch() == 1;
     }
 
     /** A watcher that is further back may have been served wrong rows. */
@@ -134,7 +161,7 @@ public final class ChangeLog {
 
     /** It holds no commit up to this index of the disk log. */
     long startIndex() {
-        return hasBegun() ? segments.getFirst().diskIndex : Long.MAX_VALUE;
+        return hasBegun() ? first().diskIndex : Long.MAX_VALUE;
     }
 
     /** @param key what follows its kind */
@@ -145,6 +172,8 @@ public final class ChangeLog {
             segments.addAll(value.readList(Segment::read));
             drops.addAll(value.readList(in -> new Drop(in.readVarInt(), Version.read(in))));
             epochs.load(value);
+            isKeptThroughEras = value.hasRemaining();
+            firstOfEra = isKeptThroughEras ? value.readVarInt() : 0;
         } else {
             head = ChangePosition.read(value);
             totalBytes = value.readVarLong();
@@ -154,7 +183,7 @@ public final class ChangeLog {
 
     /** {@link #writeHead} must follow in the same batch. The stored time stands in for a commit that has none of its own. */
     void append(DiskCommand.Commit commit, Version version, long storedMillis, WriteBatch effects) {
-        if (!hasBegun()) {
+        if (segments.isEmpty()) {
             return;
         }
         Map<Integer, TableWrites> tables = TableWrites.of(commit.writes());
@@ -205,7 +234,7 @@ public final class ChangeLog {
 
     /** The last commit has dropped this disk table or index. */
     void onDropped(int tableId, WriteBatch effects) {
-        if (hasBegun()) {
+        if (!segments.isEmpty()) {
             drops.add(new Drop(tableId, head.version()));
             purgeAndWriteOutline(effects);
         }
@@ -213,7 +242,7 @@ public final class ChangeLog {
 
     /** @param sureThrough as in {@link LoggedEpochs#sureThrough} */
     void onReset(long settledThrough, long sureThrough, long newEpoch, WriteBatch effects) {
-        if (hasBegun()) {
+        if (!segments.isEmpty()) {
             epochs.close(settledThrough, sureThrough);
             epochs.open(new HistoryId(newEpoch, 0));
             purgeAndWriteOutline(effects);
@@ -239,6 +268,23 @@ public final class ChangeLog {
         distrustBefore(start, effects);
     }
 
+    /**
+     * For an era that no watch or backup may pass. The log must begin again, and goes on taking commits meanwhile, so that a replay
+     * misses none. Returns the log that takes its place.
+     */
+    ChangeLog breakOff(WriteBatch effects) {
+        if (!isKeptThroughEras) {
+            return erase(effects);
+        }
+        firstOfEra = nextNumber();
+        purgeAndWriteOutline(effects);
+        return this;
+    }
+
+    private int nextNumber() {
+        return segments.isEmpty() ? 0 : segments.getLast().number + 1;
+    }
+
     void distrustBefore(Version version, WriteBatch effects) {
         if (hasBegun()) {
             trustedAfter = version;
@@ -254,9 +300,8 @@ public final class ChangeLog {
         headMoved = true;
         writeHead(effects);
         if (!hasBegun() || order.opensSegment()) {
-            int number = hasBegun() ? segments.getLast().number + 1 : 0;
             segments.add(new Segment(
-                    number,
+                    nextNumber(),
                     head.version(),
                     disk.settledThrough(),
                     order.nowMillis(),
@@ -271,6 +316,7 @@ public final class ChangeLog {
         epochs.forgetBefore(segments.getFirst().after.epoch());
         trustedAfter = order.trustedAfter();
         backups = order.backups();
+        isKeptThroughEras |= order.throughEras();
         purgeAndWriteOutline(effects);
     }
 
@@ -290,14 +336,15 @@ public final class ChangeLog {
         backups.write(out)
                 .writeList(segments, Segment::write)
                 .writeList(drops, (drop, to) -> drop.version.write(to.writeVarLong(drop.tableId)));
-        effects.put(OUTLINE_KEY, epochs.write(out).toByteArray());
+        epochs.write(out);
+        effects.put(OUTLINE_KEY, (isKeptThroughEras ? out.writeVarLong(firstOfEra) : out).toByteArray());
     }
 
     /** Deletes all that is stored but the times of backups, whose alerts must go on. Returns the log that takes its place. */
     ChangeLog erase(WriteBatch effects) {
         ChangeLog empty = new ChangeLog();
         empty.backups = new BackupProgress(Version.ZERO, backups.fullMillis(), backups.continuousMillis());
-        if (hasBegun()) {
+        if (!segments.isEmpty()) {
             effects.delete(HEAD_KEY)
                     .delete(OUTLINE_KEY)
                     .deleteRange(new byte[] {StoreKeys.CHANGES}, new byte[] {StoreKeys.CHANGES + 1});

@@ -20,6 +20,7 @@ public sealed interface DiskCommand {
     int TEND_CHANGE_LOG = 6;
     int KEEP_FORMER_TABLES_THROUGH_ERAS = 7;
     int AUTHORED_COMMIT = 8;
+    int TEND_CHANGE_LOG_THROUGH_ERAS = 9;
     int BATCH = 16;
 
     long registration();
@@ -141,6 +142,7 @@ public sealed interface DiskCommand {
      *
      * @param firstSegment those with lower numbers are deleted
      * @param history the random part of the present epoch's {@link io.twinlog.protocol.HistoryId}
+     * @param throughEras from level 8: no era erases the log from here on
      */
     record TendChangeLog(
             long registration,
@@ -149,7 +151,8 @@ public sealed interface DiskCommand {
             boolean opensSegment,
             int firstSegment,
             BackupProgress backups,
-            long history)
+            long history,
+            boolean throughEras)
             implements DiskCommand {}
 
     default byte[] encode() {
@@ -176,7 +179,8 @@ public sealed interface DiskCommand {
             case KeepFormerTables keep ->
                 out.writeByte(keep.throughEras() ? KEEP_FORMER_TABLES_THROUGH_ERAS : KEEP_FORMER_TABLES);
             case TendChangeLog tend -> {
-                tend.trustedAfter().write(out.writeByte(TEND_CHANGE_LOG).writeVarLong(tend.nowMillis()));
+                out.writeByte(tend.throughEras() ? TEND_CHANGE_LOG_THROUGH_ERAS : TEND_CHANGE_LOG);
+                tend.trustedAfter().write(out.writeVarLong(tend.nowMillis()));
                 tend.backups()
                         .write(out.writeBoolean(tend.opensSegment()).writeVarLong(tend.firstSegment()))
                         .writeLong(tend.history());
@@ -204,7 +208,7 @@ public sealed interface DiskCommand {
             case REGISTER -> new Register(registration);
             case COMMIT, TIMED_COMMIT, AUTHORED_COMMIT -> Commit.read(registration, time, author, in);
             case BATCH -> Batch.read(registration, in);
-            case TEND_CHANGE_LOG ->
+            case TEND_CHANGE_LOG, TEND_CHANGE_LOG_THROUGH_ERAS ->
                 new TendChangeLog(
                         registration,
                         in.readVarLong(),
@@ -212,7 +216,8 @@ public sealed interface DiskCommand {
                         in.readBoolean(),
                         in.readVarInt(),
                         BackupProgress.read(in),
-                        in.readLong());
+                        in.readLong(),
+                        kind == TEND_CHANGE_LOG_THROUGH_ERAS);
             case TIME -> new Time(registration, StoredTime.read(in));
             case KEEP_FORMER_TABLES -> new KeepFormerTables(registration, false);
             case KEEP_FORMER_TABLES_THROUGH_ERAS -> new KeepFormerTables(registration, true);

@@ -166,7 +166,7 @@ public final class DiskState implements DiskMachine {
         return formers.at(at, tableIds, epoch, schema.get());
     }
 
-    /** It is another object after the table store's content was replaced, or its history given up. */
+    /** It is another object after the table store's content was replaced, or the log erased. */
     public ChangeLog changeLog() {
         return changeLog;
     }
@@ -178,7 +178,10 @@ public final class DiskState implements DiskMachine {
 
     /** The table as of a commit in the change log, or null if that is forgotten. */
     public @Nullable Table tableOfCommit(Version version, int tableId) {
-        boolean beganEmpty = schema.get().identities().hasNoOlderPast() && changeLog.hasEveryCommit();
+        // Release 0.6 did not note which tables it forgot. While the log has every commit, only a lack of room made it
+        // forget.
+        boolean beganEmpty = changeLog.hasEveryCommit()
+                && (schema.get().identities().hasNoOlderPast() || formers.hasAlwaysHadRoom());
         return formers.ofCommit(beganEmpty ? formers.notBeforeFirstCommit(version) : version, tableId, schema.get());
     }
 
@@ -443,7 +446,7 @@ public final class DiskState implements DiskMachine {
                     effects);
         } else {
             // A client may hold a version of the history that was given up.
-            changeLog = changeLog.erase(effects);
+            changeLog = changeLog.breakOff(effects);
         }
         formers = formers.inEra(number, effects);
         if (CredentialHold.put(before, occasion, effects) || keepsLog) {

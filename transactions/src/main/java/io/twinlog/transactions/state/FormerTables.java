@@ -30,6 +30,9 @@ final class FormerTables {
     private static final long MOST_BYTES = 512 << 10;
     private static final int ENTRY_BYTES = 192;
 
+    /** More than any one definition takes, with the most columns, defaults and indexes, and the longest names. */
+    private static final long LARGEST_BYTES = 384 << 10;
+
     /**
      * @param diskIndex of the commit that changed or dropped the table
      * @param until that commit's version
@@ -75,6 +78,11 @@ final class FormerTables {
     /** A history that an era gave up may have given out such a version. */
     boolean mayBeOfAnotherHistory(Version version) {
         return version.compareTo(columnsKnownFrom) < 0;
+    }
+
+    /** Whether none can have gone for lack of room, unless others have gone since because they were not needed. */
+    boolean hasAlwaysHadRoom() {
+        return bytes + LARGEST_BYTES <= MOST_BYTES;
     }
 
     /** For a cluster that has had no era, and whose first commit is known here. Before that there were no tables. */

@@ -15,7 +15,7 @@ public final class ChangeLogReaders {
 
     public static boolean meetsAGap(int protocolVersion, SimulatedCluster cluster, Version after, Version until) {
         RawSession reader = new RawSession(cluster, cluster.awaitLeader(), protocolVersion, Access.OPEN);
-        Command read = new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN, 0);
+        Command read = new Command.ReadChanges(List.of(), List.of(), after, until, HistoryPosition.UNKNOWN);
         RedoPage page = RedoPage.decode(((Reply.Done) reader.ask(reader.call(10_000, read))).result());
         return page.isGap()
                 || (page.through().compareTo(until) < 0 && meetsAGap(protocolVersion, cluster, page.through(), until));

@@ -285,10 +285,26 @@ class ChangeLogTest extends EngineScenario {
     }
 
     @Test
-    @KnownBug(journal = "a-watch-from-the-start-gets-a-needless-gap", failsWith = "the names for a prefix")
     void evenIfTheClusterBeganAtLevel6() {
         restartWith(3, FeatureLevel.RELEASE_0_7);
+        await(db.tables().changeAsync(DISK, TableChange.NONE.rename("id", "name")));
         norDoesOneWhosePrefixNamesSeveralColumns();
+        assertThat(await(db.tables().asOfAsync(DISK, new Version(1, 0))))
+                .map(table -> table.definition().key())
+                .contains(List.of("id"));
+    }
+
+    @Test
+    void orHasReplacedManyDefinitions() {
+        makeAndDrop(10, 250);
+        norDoesOneWhosePrefixNamesSeveralColumns();
+    }
+
+    @Test
+    @KnownBug(journal = "a-watch-from-the-start-gets-a-needless-gap", failsWith = "the names for a prefix")
+    void orBoth() {
+        restartWith(3, FeatureLevel.RELEASE_0_7);
+        orHasReplacedManyDefinitions();
     }
 
     @Test
@@ -472,6 +488,100 @@ class ChangeLogTest extends EngineScenario {
         cluster.awaitReady(cluster.nodes());
         write("new", DISK);
         assertThat(heard.words()).containsExactly("lost", "Gap", "Reset", "new");
+    }
+
+    @Test
+    void aReplayGetsWhatTheDisksKeptThroughTwoEras() {
+        Version start = write("before", DISK);
+        write("kept", DISK);
+        cluster.runFor(SECOND);
+        List<Runnable> putBack = cluster.nodes().stream().map(OldCopies::take).toList();
+        Heard running = replay(start);
+        Version lost = write("lost", DISK);
+        assertThat(running.words()).containsExactly("kept", "lost");
+        beginEra(putBack);
+        write("between", DISK);
+        beginEra(List.of());
+        write("new", DISK);
+
+        assertThat(running.words()).containsExactly("kept", "lost", "Reset", "between", "Reset", "new");
+        restartInTurn();
+        assertThat(replay(start).words()).containsExactly("kept", "Reset", "between", "Reset", "new");
+        assertThat(replay(lost).words()).containsExactly("Reset", "between", "Reset", "new");
+        assertThat(watch(db, start, DISK).words()).startsWith("Gap").doesNotContain("kept", "between");
+    }
+
+    @Test
+    void butNothingFromAnEpochThatTheyLost() {
+        write("before", DISK);
+        cluster.runFor(SECOND);
+        List<Runnable> putBack = cluster.nodes().stream().map(OldCopies::take).toList();
+        reset();
+        Version lost = write("lost", DISK);
+        beginEra(putBack);
+
+        assertThat(replay(lost).words()).startsWith("Gap");
+    }
+
+    @Test
+    void norBeforeTheUpgradeIsFinished() {
+        restartWith(3, FeatureLevel.RELEASE_0_8);
+        Version start = write("before", DISK);
+        write("a", DISK);
+        beginEra(List.of());
+
+        assertThat(replay(start).words()).startsWith("Gap");
+        assertThat(follower().node().disk().changeLog().segments()).hasSize(1);
+    }
+
+    @Test
+    void whatAnEraKeepsGoesWithItsRetention() {
+        Version start = write("before", DISK);
+        write("a", DISK);
+        beginEra(List.of());
+        assertThat(storedBytes()).isPositive();
+
+        cluster.runFor((KEPT_SECONDS + 25) * SECOND);
+
+        assertThat(storedBytes()).isZero();
+        assertThat(replay(start).words()).startsWith("Gap");
+    }
+
+    @Test
+    void orWithItsTable() {
+        for (int commit = 0; commit < 20; commit++) {
+            writeKilobytes(DISK, 10);
+        }
+        beginEra(List.of());
+        assertThat(storedBytes()).isGreaterThan(200_000);
+
+        await(db.tables().dropAsync(DISK));
+        cluster.runFor(SECOND);
+
+        assertThat(storedBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void aReplayGetsAMovedCommitThatMayHaveComeBeforeItsVersion() {
+        Heard first = watch(db, null, DISK);
+        overtakeACommit(first, true);
+        Version unsure = first.changes.getFirst().version().withCounterpart(0);
+
+        assertThat(replay(unsure).words()).containsExactly("a", "Reset");
+    }
+
+    private Heard replay(Version after) {
+        Heard heard = new Heard();
+        await(db.replayAsync(DISK, after, heard));
+        return heard;
+    }
+
+    private void beginEra(List<Runnable> putBack) {
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        putBack.forEach(Runnable::run);
+        cluster.nodes().forEach(OldCopies::startRestored);
+        cluster.awaitReady(cluster.nodes());
     }
 
     @ParameterizedTest
