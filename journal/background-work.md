@@ -57,6 +57,7 @@ So there is no fair baseline, and no change's own gain is known.
 
 A follower of two cores had been seen to copy its tables again during its drill. Three nodes with two cores each ran the wave at 300,000 a second for a minute, in turns with 0.7.0.
 **Neither build made a copy, so that fault was not reproduced.** Only a model in the trial's tests shows that the rule would leave such a follower its time.
+It needs real compilers on real cores, so no test is expected to fail. `twinlog bench measure wave --nodes 3 --cores-per-node 2 --rate 300000 --seconds 60 --keep` makes such a run, and a node's log tells of a copy.
 
 | | 0.7.0 | with the rule |
 | --- | --- | --- |

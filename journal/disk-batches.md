@@ -58,6 +58,7 @@ These runs had a quiet machine of 32 cores, three nodes with two workers each, a
 A trial build that also wrote [the log once](writing-once.md), loaded the rows of small commits ahead and copied a batch less often made 71,700, 80,700 and 75,900 a second. The last two changes are not in the product yet.
 
 **A lone writer is slower than on 44efec17.** Alone on a new cluster it made 396, 555 and 449 commits a second, against 521, 614 and 602. The cause is not known.
+It has shown only on real disks, so no test is expected to fail. `twinlog bench features --nodes 3 --storage disk` times one write after another, on either build.
 
 ## What is left
 

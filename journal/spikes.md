@@ -48,7 +48,7 @@ The tests that came with these changes were not run against the code before them
 
 - **More is promoted.** The lock manager's old generation grew by 12 to 33 MB a minute in most runs at 300,000 to 500,000 a second, and by 76 in one that was overloaded. In one run without the flag it grew by 10.
   So a full collection would come every 5 to 14 minutes, in place of about 15. None was seen on a lock manager under a steady load, and the heirs' took 75 to 140 ms.
-- **Restoring a priority takes a right**: root's, or the `LimitNICE` that the systemd unit now sets. A node without it lowers its compilers only to nice 10, which [had a worse tail](after-loading.md) than 19. All runs here were root's.
+- **Restoring a priority takes a right**: root's, or the `LimitNICE` that the systemd unit now sets. A node without it lowers its compilers only to nice 10, which [had a worse tail](after-loading.md) than 19. All runs here were root's. Only a real kernel's scheduler can show the difference: run `twinlog bench measure wave` as root and as another user, and compare the slowest calls.
 - While two heirs warm up, six followers do the relaying of eight.
 
 ## What did not work

@@ -92,7 +92,7 @@ So the cache's own gain is in the first seconds. The tuner's is the compilers' b
 - **A node's start takes more processor time**: 3.4 to 3.9 s until it is ready, against 2.5 to 2.8, and 6.6 to 6.8 s by five seconds later, against 4.3 to 4.7. That was one seat on three crowded cores, three times each, against eb7f3f58.
   It was ready after 1.9 s, against 1.6 to 1.9, and held about 12 MB more. A restart of five of nine was not timed, and nor was the peak memory of a full node.
 - The cache has 77 MB, not 61. Making it takes 7 to 20 s longer, in every build of a checkout too, and its heap may grow to 1 GiB.
-- The container image has no cache, and gains nothing.
+- The container image has no cache, and gains nothing. Only a real JVM shows that: compare `twinlog bench measure peak --seconds 20` in an unpacked release before and after `scripts/make-start-cache`.
 
 ## What was not kept
 

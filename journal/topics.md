@@ -41,6 +41,7 @@ Each result there takes two seeks, one to learn the next name and one to reach i
 One `perf` profile of 6 s, on a shared host at a median of 4.9 ms, had 60% of the node's CPU in the thread that reads the store, and 23% in the loop. RocksDB's library had 37%, and is stripped of its symbols.
 Repeating only seven filters was no quicker. That does not rule out misses, since their 2,100 blocks of 16 KiB are about as large as the block cache.
 Between the runs a sifted fetch's first read grew from 32 rows to 512, which saves a second read. The noise hides any gain.
+The time is RocksDB's, which the simulator lacks, so no test is expected to fail. `java -cp 'lib/*:tools/*' io.twinlog.measure.TopicTimings SEAT_ADDRESS` shows it.
 
 ## On real nodes
 

@@ -301,6 +301,8 @@ A bug that touches several parts stands under one of them.
 
 | bug | state |
 | --- | --- |
+| [Interactive transactions on one row commit once in a round](a-busy-row-commits-once-a-round.md) | Open |
+| [Small steps on wide, indexed rows froze every node](small-steps-on-wide-rows-froze-every-node.md) | Partly fixed |
 | [A node that stopped could leak the buffers of replies](a-stopping-node-leaked-replies.md) | Fixed |
 | [A node with everything at its limit can pass its memory](a-node-can-pass-its-memory.md) | Partly fixed |
 | [One allocation ended a node whose counts were full](one-allocation-ends-a-full-node.md) | Partly fixed |
@@ -1051,4 +1053,3 @@ A bug that touches several parts stands under one of them.
 | [The crowd once took a node past its memory](f3-the-crowd-passes-its-memory.md) | Partly fixed |
 | [The wave once collapsed for a minute, with no fault](the-wave-once-collapsed-for-a-minute.md) | Open |
 | [Copies of keyed calls ended as unknown in a healthy cluster](keyed-copies-end-unknown-in-a-healthy-cluster.md) | Fixed |
-| [Small steps on wide, indexed rows froze every node](small-steps-on-wide-rows-froze-every-node.md) | Partly fixed |

@@ -12,4 +12,4 @@
   | Short, 120,000 a second | So few cores carried only about 55,000 a second before any fault, and 24 million calls were late. None of 13.5 million answers was wrong, and the runner's history passed |
 
   The full plan was not run again.
-- **Test.** None in the build, because the result depends on the machine's speed.
+- **Test.** None in the build, because the result depends on the machine's speed. The plans are not in the project. The nearest command is `./twinlog faults short --tls --rate 120000`, on 32 cores.

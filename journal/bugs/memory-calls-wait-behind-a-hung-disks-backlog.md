@@ -19,4 +19,4 @@ The node now sets further disk writes aside, unrun and in their frames (`HeldWri
 
 ## What is left
 
-A client whose *reads* of a hung disk fill that quarter is still held back as a whole, for 3 s. Nobody can tell such a read from a cached one before it has run. That is known from the code, and has no test.
+A client whose *reads* of a hung disk fill that quarter is still held back as a whole, for 3 s. Nobody can tell such a read from a cached one before it has run. `HungDiskTest.andABurstOfWideReads` is expected to fail.

@@ -18,3 +18,4 @@
 
 The bound is measured, not proved: several threads can be promised the same free room, and a follower cannot refuse what has committed. A collection left up to 284 MiB of 304 in those runs.
 The lock manager spent about 16 s of each run in full collections, against 11 s with nothing kept, and hardly any request of 15 MB succeeded. No test is expected to fail, since that depends on the machine's speed.
+`./build -Dquick -pl cli -am test -Dtest=HeavyCrowdTest` sends that crowd. To show the collections, its node also needs an agent that keeps 150 MiB, which is not in the project.

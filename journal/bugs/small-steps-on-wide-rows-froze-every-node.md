@@ -20,9 +20,9 @@
 
 **Test.** `WideRowsTest`, `RowColumnsTest` and `KeysTest`.
 
-## What is left
+## The failovers
 
-A request at the limits still runs in one piece, and can outlast the lock manager's allowed silence. These were measured over HTTP on three nodes that shared eight cores with other work, at a load of 60 to 105 on 32 cores:
+A request at the limits still ran in one piece, and could outlast the lock manager's allowed silence. These were measured over HTTP on three nodes that shared eight cores with other work, at a load of 60 to 105 on 32 cores:
 
 | request | seconds |
 | --- | --- |
@@ -33,4 +33,24 @@ A request at the limits still runs in one piece, and can outlast the lock manage
 | 100,000 rows of 255 columns, one of them dropped | 0.3 to 0.7 |
 | Reads of kept results until they are refused | 0.4 to 2.3, with two new lock managers at the first |
 
-A profile of them all showed no method above a tenth of the time. Ending this needs a run that can yield, or lower limits. It has shown only on real, crowded cores, and has no test.
+A profile of them all showed no method above a tenth of the time. An election gains nothing there, since the successor gets the same request.
+
+**Fix.** From feature level 8, another thread looks at the loop once in each heartbeat. If that is in the middle of a pass, and has had an eighth of a core, the thread sends `Computing` (`Pulse`, `LongPasses`). The time of workers that the loop waits for counts as its own.
+From the lock manager, that puts off the followers' election. From a follower, it keeps the lock manager from giving up its majority. It confirms no read and commits nothing.
+
+| option | why not |
+| --- | --- |
+| A run that yields | It holds latches and has written to the tables, so the loop could not use them meanwhile |
+| Lower limits | A weaker promise |
+| Taking any sign of the process for one of its loop | A loop that hangs on a disk, or is starved, would keep the lead |
+
+The three requests of the first case were run on three nodes whose compiler was told to skip the running code, so that each took 0.9 to 1.5 s. Side by side, the build before had three new lock managers and no commit for 3.5 s. This one had none, and no commit for 1.3 s.
+
+**Cost.** A lock manager whose loop computes for ever is replaced after 5.2 s, and not 0.4. Each node has one more wake-up in 100 ms.
+
+**Tests.** `LongPassesTest`, and `TcpPeerNetworkTest.aLoopIsSpokenForWhileItComputesOrWaitsForAWorkerThatDoes` and `oneThatIsBlockedIsNot`.
+
+## What is left
+
+Other calls wait for such a request. One that takes over 4.8 s, or stops the whole process for a collection, still costs a failover.
+`LongPassesTest.aSmallCallDoesNotWaitForALargeRequest` is expected to fail.

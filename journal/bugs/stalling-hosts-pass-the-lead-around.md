@@ -10,4 +10,4 @@
 - **Cost.** Where all hosts stall, a zone that really falters keeps the lead for about 6 s, and not 2.
 - **What is left.** A leader knows too little in its first half minute, so the lead may still move then. A host that is worse only under the leader's load is [still taken for sick](../sick-machines.md). The fix has not been run on such machines.
   It does not touch elections on starved nodes. On a crowded machine, one heavy caller still changed the lock manager twice in one run and once in another, against never with light calls, and never in one run before the fix.
-- **Test.** `SickMachineTest.theLeadSoonSettlesOnHostsThatAllStallNowAndThen`.
+- **Test.** `SickMachineTest.theLeadSoonSettlesOnHostsThatAllStallNowAndThen`. `itStaysOnThemFromTheStart` is expected to fail.

@@ -45,6 +45,12 @@ public interface PeerNetwork {
      */
     default void sendWhileBusy(List<String> addresses, byte[] message, long pauseNanos, long forNanos) {}
 
+    /**
+     * Sends the message to each address once in each pause, while the loop computes without a flush, or waits for workers that do. It is
+     * not sent for a loop that is blocked or starved, or has not flushed for the longest time. It replaces the last such order, and opens no connection.
+     */
+    default void sendWhileComputing(List<String> addresses, byte[] message, long pauseNanos, long longestNanos) {}
+
     /** Tells how long the latest round trips to an address took, so that a connection is not given up for being that slow. */
     default void expectDelay(String address, long nanos) {}
 

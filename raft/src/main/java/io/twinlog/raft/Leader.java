@@ -7,6 +7,7 @@ import io.twinlog.raft.Message.Rejected;
 import io.twinlog.raft.Message.TakeOver;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class Leader {
     private final RaftHost host;
     private final Tuning tuning;
     private final Map<Member, FollowerPipeline> feeds = new LinkedHashMap<>();
+    private final Map<String, Long> computingAt = new HashMap<>();
     private final Dispatcher dispatcher;
     private final long firstIndex;
     private long heartbeatAt;
@@ -145,6 +147,15 @@ final class Leader {
     /** Time for which this member was itself stopped says nothing about its followers. */
     void excuse(long nanos) {
         feeds.values().forEach(feed -> feed.heard(feed.heardAt() + nanos));
+        computingAt.replaceAll((_, at) -> at + nanos);
+    }
+
+    void onComputing(String seat, long now) {
+        computingAt.put(seat, now);
+    }
+
+    private boolean wasAlive(FollowerPipeline feed, long since) {
+        return feed.heardAt() > since || computingAt.getOrDefault(feed.member.seat(), since) > since;
     }
 
     /** Whether a majority has been silent for so long that it has surely begun to look for another leader. Judged once a heartbeat. */
@@ -153,8 +164,8 @@ final class Leader {
             return false;
         }
         long since = now - tuning.silenceNanos() - 2 * tuning.heartbeatNanos() - host.latenessNanos();
-        starved = !hasQuorum(feed -> feed.heardAt() > since && !feed.progress().copying());
-        return starved && !hasQuorum(feed -> feed.heardAt() > since);
+        starved = !hasQuorum(feed -> wasAlive(feed, since) && !feed.progress().copying());
+        return starved && !hasQuorum(feed -> wasAlive(feed, since));
     }
 
     private boolean hasQuorum(Predicate<FollowerPipeline> counts) {

@@ -233,6 +233,16 @@ public final class Raft {
         }
     }
 
+    /** Reports that a seat is silent only because it is at work. That puts off an election, and proves nothing else. */
+    public void seatIsComputing(String seat) {
+        long now = now();
+        if (leading != null) {
+            leading.onComputing(seat, now);
+        } else if (following != null && following.leader.seat().equals(seat)) {
+            follow(following.leader, now);
+        }
+    }
+
     /** Declares that the state behind the log is gone, so that only {@link #restore} can go on. */
     public void awaitCopy() {
         stopLeading();

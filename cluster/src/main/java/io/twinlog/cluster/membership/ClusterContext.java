@@ -336,8 +336,20 @@ public final class ClusterContext {
 
     /** See {@link PeerNetwork#sendWhileBusy}. */
     void sendWhileBusy(List<String> names, PeerMessage message, long pauseNanos, long forNanos) {
-        byte[] encoded = PeerNetwork.join(PeerCodec.encode(levels.of(message), clusterId(), name(), message));
-        ports.network().sendWhileBusy(names.stream().map(this::addressOf).toList(), encoded, pauseNanos, forNanos);
+        ports.network().sendWhileBusy(addressesOf(names), encode(message), pauseNanos, forNanos);
+    }
+
+    /** See {@link PeerNetwork#sendWhileComputing}. */
+    void sendWhileComputing(List<String> names, PeerMessage message, long pauseNanos, long longestNanos) {
+        ports.network().sendWhileComputing(addressesOf(names), encode(message), pauseNanos, longestNanos);
+    }
+
+    private List<String> addressesOf(List<String> names) {
+        return names.stream().map(this::addressOf).toList();
+    }
+
+    private byte[] encode(PeerMessage message) {
+        return PeerNetwork.join(PeerCodec.encode(levels.of(message), clusterId(), name(), message));
     }
 
     /** The bytes that this process has sent to other nodes in all. */

@@ -27,6 +27,11 @@ public record Intervals(long silence) {
         return silence * 4;
     }
 
+    /** The longest pass of a node's loop that costs no election, if it is spent computing. */
+    public long longestPass() {
+        return silence * 12;
+    }
+
     /** How long news that nobody waits for may be held, so that more can share its message. */
     public long notice() {
         return silence / 400;

@@ -7,6 +7,7 @@ import io.twinlog.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.cluster.messages.PeerMessage.Computing;
 import io.twinlog.cluster.messages.PeerMessage.Consensus;
 import io.twinlog.cluster.messages.PeerMessage.DeclareLost;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
@@ -62,6 +63,7 @@ public final class PeerCodec {
     private static final int STRIPED_PULL = 17;
     private static final int STRIPED_PULLED = 18;
     private static final int BAD_CHECKPOINT = 19;
+    private static final int COMPUTING = 20;
     /** From feature level 7: another whole message. */
     private static final int COMPRESSED = 30;
 
@@ -160,6 +162,7 @@ public final class PeerCodec {
             case LinkTrial m ->
                 out.writeByte(LINK_TRIAL).writeVarLong(m.bytes()).writeVarLong(m.nanos());
             case BadCheckpoint _ -> out.writeByte(BAD_CHECKPOINT);
+            case Computing _ -> out.writeByte(COMPUTING);
             case WarmUp _ -> out.writeByte(WARM_UP);
             case Probe m -> {
                 out.writeByte(PROBE)
@@ -298,6 +301,7 @@ public final class PeerCodec {
             case LARGE_PROBE -> new LargeProbe(in.readLong(), in.readBoolean(), in.readBytes());
             case LINK_TRIAL -> new LinkTrial(in.readVarInt(), in.readVarLong());
             case BAD_CHECKPOINT -> new BadCheckpoint();
+            case COMPUTING -> new Computing();
             case WARM_UP -> new WarmUp();
             case PROBE ->
                 new Probe(

@@ -209,4 +209,7 @@ public sealed interface PeerMessage {
 
     /** Says nothing. It opens a connection before a failover needs it, or shows that a busy process runs. */
     record WarmUp() implements PeerMessage {}
+
+    /** From feature level 8. The sender's loop is silent because it is in the middle of one long piece of work. */
+    record Computing() implements PeerMessage {}
 }

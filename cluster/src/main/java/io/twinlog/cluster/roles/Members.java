@@ -106,6 +106,13 @@ final class Members {
                 && (diskGroup == null || !Era.outranks(diskGroup.raft.term(), tables.epoch()));
     }
 
+    @Nullable
+    String leaderOfBoth() {
+        RaftGroup diskGroup = diskGroup();
+        String leader = memory == null ? null : memory.group.leaderSeat();
+        return diskGroup != null && Objects.equals(leader, diskGroup.leaderSeat()) ? leader : null;
+    }
+
     /** The disk leader is, or is about to be, the lock manager, once the memory log has a leader at all. */
     String lockManager() {
         return memory == null || memory.group.leaderSeat() == null ? "" : Objects.requireNonNullElse(diskLeader(), "");

@@ -11,6 +11,7 @@ import io.twinlog.cluster.disklog.Witness;
 import io.twinlog.cluster.health.SlowLeaderDetector;
 import io.twinlog.cluster.membership.ClusterContext;
 import io.twinlog.cluster.membership.CrashDetector;
+import io.twinlog.cluster.membership.LongPasses;
 import io.twinlog.cluster.membership.LossEvidence;
 import io.twinlog.cluster.membership.Peer;
 import io.twinlog.cluster.membership.Peers;
@@ -28,6 +29,7 @@ import io.twinlog.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.cluster.messages.PeerMessage.Computing;
 import io.twinlog.cluster.messages.PeerMessage.Consensus;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
 import io.twinlog.cluster.messages.PeerMessage.LargeProbe;
@@ -73,6 +75,7 @@ final class SeatedNode implements Participant {
     private final Voters voters;
     private final LossEvidence evidence;
     private final SlowLeaderDetector healthCheck;
+    private final LongPasses longPasses;
     private final Leadership leadership;
     private final StopGuard stopGuard;
     private final TakeOver takeOver;
@@ -98,6 +101,7 @@ final class SeatedNode implements Participant {
         this.voters = new Voters(context, peers);
         this.evidence = new LossEvidence(context, peers, this::testimony);
         this.healthCheck = new SlowLeaderDetector(context, peers);
+        this.longPasses = new LongPasses(context, peers);
         this.handOvers = new LeadershipTransfer(context, peers, healthCheck);
         this.reconfigurator = new Reconfigurator(context, peers, evidence, handOvers);
         this.leadership = new Leadership(context, disk.rivalHistories);
@@ -179,6 +183,9 @@ final class SeatedNode implements Participant {
             case BadCheckpoint _ -> disk.onBadCheckpoint();
             case Order order -> carryOut(order, reply -> context.send(from, Lane.CONTROL, reply));
             case OrderReply reply -> orders.onReply(reply);
+            case Computing _
+            when !peers.get(from).mayHaveOtherHistory() ->
+                members.groups().forEach(group -> group.raft.seatIsComputing(from));
             case Probe probe -> healthCheck.onProbe(from, probe);
             case ProbeReply reply -> healthCheck.probes.onReply(from, reply);
             case LargeProbe probe -> healthCheck.probes.onLargeProbe(from, probe);
@@ -231,6 +238,7 @@ final class SeatedNode implements Participant {
             review();
             next = members.poll();
         }
+        longPasses.poll(members.leaderOfBoth());
         DiskMember member = disk.member();
         MemoryMember memory = members.memory();
         if (member != null && memory != null && leadership.begin(member, memory, tables)) {

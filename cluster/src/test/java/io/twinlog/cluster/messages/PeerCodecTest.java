@@ -10,6 +10,7 @@ import io.twinlog.cluster.messages.PeerMessage.Beacon;
 import io.twinlog.cluster.messages.PeerMessage.ChangeSeats;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPart;
 import io.twinlog.cluster.messages.PeerMessage.CheckpointPull;
+import io.twinlog.cluster.messages.PeerMessage.Computing;
 import io.twinlog.cluster.messages.PeerMessage.Consensus;
 import io.twinlog.cluster.messages.PeerMessage.DeclareLost;
 import io.twinlog.cluster.messages.PeerMessage.Declined;
@@ -242,6 +243,7 @@ class PeerCodecTest {
                 new PeerMessage.Probe(5, true, false, true, List.of()),
                 new PeerMessage.ProbeReply(5, true, 7, new HealthReport(1, 2, 3)),
                 new PeerMessage.ProbeReply(5, false, 0, null),
+                new Computing(),
                 new WarmUp());
         return Stream.concat(raft, others).toList();
     }

@@ -18,12 +18,14 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the leases that are not renewed. Deadlines are this lock manager's alone, and err on the late side. After a failover
  * a lease gets its TTL, less the silence that earlier lock managers noted, and a grace. A lease that falls due while renewals may be
- * held up, just after a stall of this node or a slow round of the log, gets a grace too, but not without end.
+ * held up, just after a stall of this node or a slow round of the log, gets a grace too, but not without end. So does an
+ * inherited lease while the last lock manager's clients are still coming in, since its holder may be waiting among them.
  */
 final class LeaseKeeper {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -35,13 +37,25 @@ final class LeaseKeeper {
     /** A lease that has had a grace gets no more once it is this far overdue. */
     private static final long MOST_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    /** A client that needs longer to come to a new lock manager is taken to have waited in a crowd. */
+    private static final long PROMPT_RETURN_NANOS = GRACE_NANOS / 2;
+
+    /** The crowd counts as let in once none of it has come for this long. */
+    private static final long CROWD_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long MOST_OVERDUE_IN_A_CROWD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final int CLOSED_PER_TICK = 500;
 
-    /** @param dueNanos the deadline before any grace */
-    private record Deadline(long atNanos, long number, long dueNanos) {}
+    /**
+     * @param dueNanos the deadline before any grace
+     * @param isInherited whether this lock manager has had no word of the lease
+     */
+    private record Deadline(long atNanos, long number, long dueNanos, boolean isInherited) {}
 
     private final EngineContext context;
     private final Sequencer sequencer;
+    private final LongSupplier lastReturnNanos;
 
     private final LeaseSweeper sweeper;
     private final IdleTimes silences;
@@ -58,9 +72,11 @@ final class LeaseKeeper {
     /** Renewals that waited through the last stall may still be on their way until this time. */
     private long recoveredNanos = Long.MIN_VALUE;
 
-    LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls) {
+    /** @param lastReturnNanos see {@link SessionKeeper#lastReturnNanos} */
+    LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls, LongSupplier lastReturnNanos) {
         this.context = context;
         this.sequencer = sequencer;
+        this.lastReturnNanos = lastReturnNanos;
 
         this.sweeper = new LeaseSweeper(context, sequencer, ownCalls);
         this.startNanos = this.lastTickNanos = context.clock().nowNanos();
@@ -76,14 +92,14 @@ final class LeaseKeeper {
                 sweeper.add(lease.number());
             } else {
                 long leftNanos = TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()) - silences.inheritedNanos(lease.number());
-                extend(lease.number(), Math.max(0, leftNanos) + GRACE_NANOS);
+                extend(lease.number(), Math.max(0, leftNanos) + GRACE_NANOS, true);
             }
         }
     }
 
     /** A lease's time starts when its grant is answered. */
     Consumer<Reply> onGrant(int ttlMs, Consumer<Reply> caller) {
-        return onDone(caller, done -> extend(done.position(), TimeUnit.MILLISECONDS.toNanos(ttlMs)));
+        return onDone(caller, done -> extend(done.position(), TimeUnit.MILLISECONDS.toNanos(ttlMs), false));
     }
 
     Consumer<Reply> onClose(long number, Consumer<Reply> caller) {
@@ -101,7 +117,7 @@ final class LeaseKeeper {
 
     void renewed(LeaseRow lease) {
         silences.heard(lease.number());
-        extend(lease.number(), TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()));
+        extend(lease.number(), TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()), false);
     }
 
     /** Zero if the lease is closed or overdue. */
@@ -116,10 +132,10 @@ final class LeaseKeeper {
                 : Math.max(0, deadline.atNanos - context.clock().nowNanos());
     }
 
-    private void extend(long number, long nanos) {
+    private void extend(long number, long nanos, boolean isInherited) {
         long at = context.clock().nowNanos() + Math.max(2 * TICK_NANOS + nanos, remainingNanos(number));
         lastTickNanos = deadlines.isEmpty() ? context.clock().nowNanos() : lastTickNanos;
-        set(new Deadline(at, number, at));
+        set(new Deadline(at, number, at, isInherited));
     }
 
     private void set(Deadline later) {
@@ -171,11 +187,22 @@ final class LeaseKeeper {
         }
         long now = context.clock().nowNanos();
         long until = now - askedNanos > SLOW_ROUND_NANOS ? now + GRACE_NANOS : recoveredNanos;
-        if (until > now && (passed.atNanos == passed.dueNanos || now - passed.dueNanos < MOST_OVERDUE_NANOS)) {
-            set(new Deadline(until, passed.number, passed.dueNanos));
+        if (passed.atNanos != passed.dueNanos && now - passed.dueNanos >= MOST_OVERDUE_NANOS) {
+            until = now;
+        }
+        if (passed.isInherited) {
+            until = Math.max(until, Math.min(crowdUntil(), passed.dueNanos + MOST_OVERDUE_IN_A_CROWD_NANOS));
+        }
+        if (until > now) {
+            set(new Deadline(until, passed.number, passed.dueNanos, passed.isInherited));
         } else {
             toClose.add(passed.number);
         }
+    }
+
+    private long crowdUntil() {
+        long last = lastReturnNanos.getAsLong();
+        return last - startNanos > PROMPT_RETURN_NANOS ? last + CROWD_GAP_NANOS : Long.MIN_VALUE;
     }
 
     /** The number of a lease that has expired, if there is one. Each is given once. */

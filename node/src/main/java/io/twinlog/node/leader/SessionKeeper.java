@@ -43,6 +43,7 @@ public final class SessionKeeper {
     private final IdleTimes silences;
     private final long startNanos;
     private long nextSweepNanos;
+    private long lastReturnNanos;
 
     SessionKeeper(
             EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, MemoryQuota room) {
@@ -60,7 +61,7 @@ public final class SessionKeeper {
         }
         this.silences = new IdleTimes(
                 new ProgressNotes(context, sequencer, ProgressNotes.Topic.SESSION_SILENCE), clients.keySet());
-        this.startNanos = context.clock().nowNanos();
+        this.startNanos = this.lastReturnNanos = context.clock().nowNanos();
     }
 
     /**
@@ -90,6 +91,9 @@ public final class SessionKeeper {
             client.link.accept(movedOn());
             unbind(client.link);
         }
+        if (known != null && client.attempt == 0) {
+            lastReturnNanos = context.clock().nowNanos();
+        }
         client.attempt = attach.attempt();
         client.heard = true;
         client.link = link;
@@ -98,6 +102,11 @@ public final class SessionKeeper {
         MemoryEntry.openSession(sequencer.entry(), client.id, principal);
         sequencer.takePosition(stopped);
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
+    }
+
+    /** When a client of an earlier lock manager last came to this one for the first time. */
+    long lastReturnNanos() {
+        return lastReturnNanos;
     }
 
     private ClientState admit(long id, String principal) {

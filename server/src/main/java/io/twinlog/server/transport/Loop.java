@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.twinlog.ports.NodeLog;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,9 @@ public final class Loop implements Executor, AutoCloseable {
     private long asleepSinceNanos;
 
     private long sleptNanos;
+
+    /** Only its thread writes this. */
+    private volatile long awaitedNanos;
 
     /** @param onBug gets whatever the node throws; the node is never called again */
     public Loop(String name, Consumer<Throwable> onBug) {
@@ -102,6 +106,16 @@ public final class Loop implements Executor, AutoCloseable {
         long slept = sleptNanos;
         sleptNanos = 0;
         return slept;
+    }
+
+    /** On its thread: other threads have computed for so long while it waited for them. */
+    void setAwaitedNanos(long inAll) {
+        awaitedNanos = inAll;
+    }
+
+    /** From any thread: the processor time that it has had, with that of the work it waited for. */
+    long computedNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()) + awaitedNanos;
     }
 
     boolean isBroken() {

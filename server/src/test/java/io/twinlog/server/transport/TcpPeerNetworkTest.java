@@ -18,11 +18,13 @@ import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TcpPeerNetworkTest {
@@ -108,6 +110,58 @@ class TcpPeerNetworkTest {
             }
         } finally {
             work.release();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoopIsSpokenForWhileItComputesOrWaitsForAWorkerThatDoes(boolean onAWorker) throws Exception {
+        sender.send(receiver.address(), Lane.DISK_LOG, new byte[] {1});
+        assertThat(receiver.nextMessage()).containsExactly(1);
+        AtomicBoolean goesOn = new AtomicBoolean(true);
+        if (onAWorker) {
+            sender.workers.help(0, _ -> {
+                while (goesOn.get()) {
+                    Thread.onSpinWait();
+                }
+                return false;
+            });
+        }
+
+        sender.sendWhileComputing(receiver.address(), new byte[] {2, 3}, () -> {
+            for (int times = 0; goesOn.get(); times++) {
+                sender.workers.awaitWorkers(onAWorker ? times : 0);
+            }
+        });
+
+        try {
+            for (int pulse = 0; pulse < 5; pulse++) {
+                assertThat(receiver.nextMessage()).containsExactly(2, 3);
+            }
+        } finally {
+            goesOn.set(false);
+        }
+    }
+
+    @Test
+    void oneThatIsBlockedIsNot() throws Exception {
+        sender.send(receiver.address(), Lane.DISK_LOG, new byte[] {1});
+        assertThat(receiver.nextMessage()).containsExactly(1);
+        Semaphore began = new Semaphore(0);
+        Semaphore blocked = new Semaphore(0);
+
+        sender.sendWhileComputing(receiver.address(), new byte[] {2, 3}, () -> {
+            began.release();
+            blocked.acquireUninterruptibly();
+        });
+
+        try {
+            began.acquire();
+            TimeUnit.MILLISECONDS.sleep(500);
+            // Loading classes for the order may have earned one in each of the two pauses that it touched.
+            assertThat(receiver.messages).hasSizeLessThanOrEqualTo(2);
+        } finally {
+            blocked.release();
         }
     }
 

@@ -109,6 +109,15 @@ final class TestEndpoint implements PeerNetwork.Listener, LoopRequests, AutoClos
         });
     }
 
+    /** The loop then does the work, which may be to wait for {@link #workers}. */
+    void sendWhileComputing(String address, byte[] message, Runnable work) {
+        loop.execute(() -> {
+            peers.sendWhileComputing(
+                    List.of(address), message, TimeUnit.MILLISECONDS.toNanos(20), TimeUnit.MINUTES.toNanos(1));
+            work.run();
+        });
+    }
+
     byte[] nextMessage() throws InterruptedException {
         byte[] message = messages.poll(20, TimeUnit.SECONDS);
         assertThat(message).as("the next message").isNotNull();

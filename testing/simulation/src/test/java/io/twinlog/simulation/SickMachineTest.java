@@ -6,6 +6,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Steps;
 import io.twinlog.client.TableBuilder;
 import io.twinlog.client.Twinlog;
@@ -313,6 +314,18 @@ class SickMachineTest {
         runOnStallingHosts(random, 120 * SECOND);
 
         assertThat(leaders).hasSize(settled);
+    }
+
+    @Test
+    @KnownBug(journal = "stalling-hosts-pass-the-lead-around", failsWith = "the leaders of the first half minute")
+    void itStaysOnThemFromTheStart() {
+        for (seed = 1; seed <= 20; seed++) {
+            start(5, Sickness.DELAY);
+            runOnStallingHosts(new SplittableRandom(seed), 30 * SECOND);
+            assertThat(leaders).as("the leaders of the first half minute").hasSize(1);
+            cluster.close();
+            leaders.clear();
+        }
     }
 
     private void runOnStallingHosts(SplittableRandom random, long duration) {

@@ -20,6 +20,8 @@ public final class PeerPort implements PeerNetwork {
 
     private record Trap(Lane lane, int sendsLeft, Runnable action) {}
 
+    private record Pulse(List<String> addresses, byte[] message, long pauseNanos, long longestNanos) {}
+
     private final Network network;
     private final World world;
     private final Task task;
@@ -29,6 +31,8 @@ public final class PeerPort implements PeerNetwork {
     final Lifelines lifelines;
     private @Nullable Listener listener;
     private @Nullable Trap trap;
+    private @Nullable Pulse pulse;
+    private boolean isPulseDue;
 
     public PeerPort(Network network, Task task) {
         this.network = network;
@@ -92,6 +96,25 @@ public final class PeerPort implements PeerNetwork {
         Host target = network.host(address);
         if (target != null && task.alive() && !blocked[lane.ordinal()]) {
             links.computeIfAbsent(address, unused -> new Link(address, target)).send(lane, PeerNetwork.join(parts));
+        }
+    }
+
+    @Override
+    public void sendWhileComputing(List<String> addresses, byte[] message, long pauseNanos, long longestNanos) {
+        pulse = new Pulse(addresses, message, pauseNanos, longestNanos);
+    }
+
+    void pulseIfComputing() {
+        Pulse order = pulse;
+        if (order != null && !isPulseDue && task.isBusyFor(order.pauseNanos)) {
+            isPulseDue = true;
+            world.after(order.pauseNanos, () -> {
+                isPulseDue = false;
+                if (!task.paused() && task.nanosSinceLastPass() < order.longestNanos) {
+                    order.addresses.forEach(address -> send(address, Lane.DISK_LOG, order.message));
+                }
+                pulseIfComputing();
+            });
         }
     }
 

@@ -25,6 +25,7 @@ public final class Task implements Clock {
     private long longestWakeUp = 50 * Time.MICROSECOND;
     private long busyUntil;
     private long spentNanos;
+    private long passedAt;
     private long passes;
     private long nanosPerArrival;
     private long nextPass = NEVER;
@@ -82,6 +83,18 @@ public final class Task implements Clock {
     public void spend(long nanos) {
         busyUntil = freeAt() + nanos;
         spentNanos += nanos;
+        if (peerPort != null) {
+            peerPort.pulseIfComputing();
+        }
+    }
+
+    /** Whether the present pass will still be costing time after this long. */
+    boolean isBusyFor(long nanos) {
+        return alive && busyUntil > world.now() + nanos;
+    }
+
+    long nanosSinceLastPass() {
+        return world.now() - passedAt;
     }
 
     @Override
@@ -171,6 +184,7 @@ public final class Task implements Clock {
             return;
         }
         passes++;
+        passedAt = world.now();
         spend(arrivals * nanosPerArrival);
         world.trace().stamp(world.now(), host.name());
         for (int i = 0; i < arrivals && alive; i++) {

@@ -10,6 +10,7 @@ import static io.twinlog.simulation.world.Time.SECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Prepared;
 import io.twinlog.client.Row;
@@ -18,6 +19,7 @@ import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.sessions.Worker;
 import io.twinlog.simulation.world.Network;
+import io.twinlog.simulation.world.Uplink.Condition;
 import io.twinlog.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +63,29 @@ class HotRowTest extends EngineScenario {
         cluster.runFor(3 * SECOND);
 
         assertThat(mostOpen).as("the longest backlog").isBetween(2, 60);
+    }
+
+    /** Prepared programs on that row commit many in each round of the log. */
+    @Test
+    @KnownBug(journal = "a-busy-row-commits-once-a-round", failsWith = "the milliseconds for a thousand")
+    void aThousandTransactionsOnOneRowNeedFewerThanAThousandRounds() {
+        run(steps -> steps.put(MEMORY, row(HOT, 0)));
+        List<Twinlog> brokers = many(10, _ -> cluster.connect());
+        cluster.nodes().forEach(node -> node.host().uplink().set(Condition.delayed(MILLISECOND)));
+        long start = cluster.world().now();
+
+        await(allOf(many(
+                1000,
+                number -> brokers.get(number % brokers.size())
+                        .withTimeout(Duration.ofMinutes(1))
+                        .transactAsync(tx -> tx.getForUpdateAsync(MEMORY, id(HOT))
+                                .thenApply(old -> tx.put(
+                                        MEMORY, row(HOT, old.orElseThrow().getLong("count") + 1)))))));
+
+        assertThat(count(MEMORY, HOT)).isEqualTo(1000);
+        assertThat((cluster.world().now() - start) / MILLISECOND)
+                .as("the milliseconds for a thousand")
+                .isLessThan(500);
     }
 
     /** Each call of the prepared read has another user among its arguments, so only the step on the busy row is the same. */

@@ -9,6 +9,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
@@ -235,6 +236,22 @@ class HungDiskTest extends EngineScenario {
         assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
         await(burst);
         assertThat(await(db.reads().countAsync(Scan.of("pairs")))).isEqualTo(deletes ? 0 : 80_000);
+    }
+
+    @Test
+    @KnownBug(journal = "memory-calls-wait-behind-a-hung-disks-backlog", failsWith = "the memory call's wait")
+    void andABurstOfWideReads() {
+        cluster.nodes().forEach(node -> node.tableDisk().hang(FOR_EVER, true));
+        var _ = many(
+                400,
+                call -> db.runAsync(steps(steps -> many(200, row -> steps.get(DISK, id(numbered(200 * call + row)))))));
+        cluster.runFor(500 * MILLISECOND);
+        long start = cluster.world().now();
+
+        await(increment(db, "free", MEMORY));
+
+        hangFlushes(0);
+        assertThat(cluster.world().now() - start).as("the memory call's wait").isLessThan(SECOND);
     }
 
     @Test

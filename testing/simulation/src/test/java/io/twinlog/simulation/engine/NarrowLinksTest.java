@@ -4,6 +4,7 @@ import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Twinlog;
@@ -107,9 +108,7 @@ class NarrowLinksTest extends EngineScenario {
             var _ = increment(db, "a", MEMORY);
             cluster.runFor(20 * MILLISECOND);
         }
-        Condition shaped = new Condition(0, 0, BYTES_OF_A_MEGABIT, 128 << 10);
-        cluster.nodes().forEach(node -> node.host().uplink().set(shaped));
-        cluster.nodes().forEach(node -> node.host().uplink().setLongestQueue(SECOND));
+        narrowAllLinks();
         List<CompletableFuture<Result>> calls = new ArrayList<>();
         long longestQueue = 0;
 
@@ -129,6 +128,35 @@ class NarrowLinksTest extends EngineScenario {
         assertThat(calls)
                 .filteredOn(call -> call.isDone() && !call.isCompletedExceptionally())
                 .hasSizeGreaterThan(200);
+    }
+
+    private void narrowAllLinks() {
+        Condition shaped = new Condition(0, 0, BYTES_OF_A_MEGABIT, 128 << 10);
+        cluster.nodes().forEach(node -> node.host().uplink().set(shaped));
+        cluster.nodes().forEach(node -> node.host().uplink().setLongestQueue(SECOND));
+    }
+
+    @Test
+    @KnownBug(journal = "overfull-links-keep-no-lock-manager", failsWith = "the first leader's tenure")
+    void aLoadThatFillsAllLinksAtOnceCausesNoElection() {
+        restartWith(5, FeatureLevel.HIGHEST);
+        cluster.runFor(2 * SECOND);
+        SimulatedNode leader = manager();
+        long tenure = leader.node().cluster().leadership();
+        narrowAllLinks();
+
+        var _ = many(2000, this::putWideRow);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(leader.node().cluster().leadership())
+                .as("the first leader's tenure")
+                .isEqualTo(tenure);
+    }
+
+    private CompletableFuture<Result> putWideRow(int number) {
+        Columns row = id(numbered(number)).and("data", new byte[1000]);
+        return db.runAsync(steps(
+                steps -> steps.put(number % 2 == 0 ? MEMORY : DISK, row).quiet()));
     }
 
     /** Its slow commits look like those of a narrow link at first. */

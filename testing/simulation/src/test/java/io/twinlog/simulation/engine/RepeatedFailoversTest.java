@@ -9,6 +9,7 @@ import io.twinlog.client.Scan;
 import io.twinlog.protocol.Index;
 import io.twinlog.protocol.IndexDefinition;
 import io.twinlog.protocol.LeaseId;
+import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.transactions.state.TableRef;
 import java.time.Duration;
@@ -52,6 +53,47 @@ class RepeatedFailoversTest extends EngineScenario {
         cluster.runFor(sent + 10 * SECOND - cluster.world().now());
 
         assertThat(count(MEMORY, "a")).isOne();
+    }
+
+    /** A node that has no standby connections lets a crowd in one handshake at a time. */
+    @Test
+    void leasesLastWhileTheirHoldersComeBackInTurn() {
+        List<Lease> leases = many(24, _ -> await(cluster.connect().leases().holdAsync(Duration.ofSeconds(3), _ -> {})));
+        LeaseId forgotten = await(db.leases().grantAsync(Duration.ofSeconds(3)));
+        run(steps -> {
+            many(
+                    leases.size(),
+                    at -> steps.put(MEMORY, row(numbered(at), 1))
+                            .lease(leases.get(at).id()));
+            steps.put(MEMORY, row("forgotten", 1)).lease(forgotten);
+        });
+
+        failOverAndLetTheCrowdIn(SECOND / 2);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(ids(Scan.of(MEMORY))).isEqualTo(many(leases.size(), RepeatedFailoversTest::numbered));
+        assertThat(leases).allMatch(Lease::isHeld);
+    }
+
+    @Test
+    void aCrowdKeepsAForgottenLeaseForHalfAMinuteAtMost() {
+        many(38, _ -> await(increment(cluster.connect(), "crowd", MEMORY)));
+        LeaseId forgotten = await(db.leases().grantAsync(Duration.ofSeconds(3)));
+        run(steps -> steps.put(MEMORY, row("forgotten", 1)).lease(forgotten));
+
+        failOverAndLetTheCrowdIn(SECOND);
+
+        assertThat(count(MEMORY, "forgotten")).isZero();
+    }
+
+    private void failOverAndLetTheCrowdIn(long nanosForEach) {
+        List<SimulatedClient> crowd = cluster.clients().stream().skip(1).toList();
+        crowd.forEach(client -> client.task().pause());
+        manager().kill();
+        for (SimulatedClient client : crowd) {
+            cluster.runFor(nanosForEach);
+            client.task().resume();
+        }
     }
 
     @Test
