@@ -508,6 +508,7 @@ A bug that touches several parts stands under one of them.
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
 | [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A standby kept the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Fixed |
+| [A lost change of a password was not marked in the trail](a-lost-change-of-a-password-is-not-marked.md) | Fixed |
 | [A lagging standby repeated entries of the trail](a-lagging-standby-repeats-entries.md) | Fixed |
 | [A large commit stalled on a narrow line](a-large-commit-stalls-on-a-narrow-line.md) | Fixed |
 | [A new client could choose the wrong site](a-new-client-chose-the-wrong-site.md) | Fixed |

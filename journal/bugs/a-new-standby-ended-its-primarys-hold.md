@@ -8,6 +8,8 @@
 
 **Fix.** The first commit of the promoted site replaces it by a hold that only `credentials confirm` ends. The promotion's own commit would not do, since an old site that follows with no new copy begins after that one.
 
-**Cost.** None. It needs level 8.
+The first fix ran only at level 8, and another independent test found the bug again with the promoted site held at level 7. The new hold is a plain row, so it is now written at either level.
 
-**Test.** `RevocationsTest`.
+**Cost.** None.
+
+**Tests.** `RevocationsTest`, and `SiteUpgradeTest.theHoldOfAnOldSiteThatIsPromotedOutlastsANewCopy`.

@@ -53,8 +53,8 @@ public record AuditEntry(
     private static final String COPY = "copy";
 
     /** The actions whose effect is in the tables. */
-    private static final Pattern OF_TABLES =
-            Pattern.compile(".*\\b(table|index|draft|credential|token|user|permission|limit|tenant|ban|unban)s?\\b.*");
+    private static final Pattern OF_TABLES = Pattern.compile(
+            ".*\\b(table|index|draft|credential|token|user|password|permission|limit|tenant|device|session|broker)s?\\b.*");
 
     /** The actions whose target begins with a table's name. */
     private static final Pattern ON_A_TABLE = Pattern.compile("\\w+ (table|index|draft)|watch|read changes");

@@ -14,6 +14,7 @@ final class SiteKeeper {
     private final EngineContext context;
     private final OwnCalls ownCalls;
     private final Attempts attempts = new Attempts();
+    private final Attempts holdAttempts = new Attempts();
 
     SiteKeeper(EngineContext context, OwnCalls ownCalls) {
         this.context = context;
@@ -23,7 +24,10 @@ final class SiteKeeper {
     /** Returns whether the site waits for the other. */
     boolean poll(long nowNanos) {
         long clusterId = context.logs().clusterId();
-        if (!context.disk().hasOtherSite(clusterId) || !context.memory().hasReached(FeatureLevel.RELEASE_0_9)) {
+        if (!context.disk().hasOtherSite(clusterId)) {
+            return false;
+        } else if (!context.memory().hasReached(FeatureLevel.RELEASE_0_9)) {
+            keepHold(nowNanos);
             return false;
         }
         SiteRecord site = context.disk().site(clusterId);
@@ -39,5 +43,15 @@ final class SiteKeeper {
             });
         }
         return awaits;
+    }
+
+    private void keepHold(long nowNanos) {
+        if (holdAttempts.isDue(nowNanos)) {
+            holdAttempts.begin();
+            ownCalls.run(
+                    SiteOperations.keepHold(),
+                    failure -> failure.ifPresent(
+                            _ -> holdAttempts.allowAnother(context.clock().nowNanos())));
+        }
     }
 }

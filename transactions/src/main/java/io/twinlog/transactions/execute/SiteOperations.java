@@ -52,15 +52,24 @@ public final class SiteOperations implements Operation {
         };
     }
 
+    /** A primary that was promoted with a standby's hold must keep it. From feature level 8, {@link #beginEpoch} does that too. */
+    public static Operation keepHold() {
+        return (workspace, _) -> keepHold(workspace, recordIn(workspace.withLocks(), true));
+    }
+
+    private static void keepHold(Workspace workspace, SiteRecord record) {
+        if (record.phase() == Phase.PRIMARY && record.epoch() <= workspace.state.epoch()) {
+            SiteTables.keepOwnHold(workspace.withLocks());
+        }
+    }
+
     /** A paired primary notes the first epoch in which it serves. In any later one it asks the link, as a revocation does. */
     public static Operation beginEpoch() {
         return (workspace, _) -> {
             SiteRecord record = recordIn(workspace.withLocks(), true);
             long epoch = workspace.state.epoch();
             boolean isFirst = record.marks().confirmedEpoch() == 0 && record.epoch() <= epoch;
-            if (record.phase() == Phase.PRIMARY && record.epoch() <= epoch) {
-                SiteTables.keepOwnHold(workspace.withLocks());
-            }
+            keepHold(workspace, record);
             if (record.awaitsOtherIn(epoch)) {
                 store(workspace.withLocks(), record.with(record.revocations().askedAgain()));
             } else if (isFirst && record.phase() == Phase.PRIMARY) {

@@ -43,7 +43,11 @@ class RevocationsTest {
 
     @BeforeEach
     void createTable() {
-        pair.await(pair.at(east)
+        createCredentials(pair);
+    }
+
+    static void createCredentials(Pair pair) {
+        pair.await(pair.at(pair.east)
                 .tables()
                 .createAsync(
                         Pair.definition(TableBuilder.diskTable(CREDENTIALS)).build()));
@@ -209,7 +213,7 @@ class RevocationsTest {
         west.nodes().forEach(OldCopies::startRestored);
         west.awaitReady(west.nodes());
 
-        assertHoldsItsCredentials(west);
+        assertHoldsItsCredentials(pair, west);
         pair.startLink();
         pair.awaitSameTables();
     }
@@ -222,7 +226,7 @@ class RevocationsTest {
 
         pair.await(Sites.start(pair.site(west), pair.site(east), false));
 
-        assertHoldsItsCredentials(west);
+        assertHoldsItsCredentials(pair, west);
         pair.startLink();
         pair.awaitSameTables();
     }
@@ -230,6 +234,13 @@ class RevocationsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void theHoldOfOneThatIsPromotedBeforeThatOutlastsAnySwitch(boolean copiesAnew) {
+        promoteAHeldStandbyAndGoBack(pair, copiesAnew);
+    }
+
+    /** Both sites must then still hold their credentials. */
+    static void promoteAHeldStandbyAndGoBack(Pair pair, boolean copiesAnew) {
+        SimulatedCluster east = pair.east;
+        SimulatedCluster west = pair.west;
         pair.follow().task().kill();
         pair.await(pair.site(east).forgetOther());
         pair.await(Sites.start(pair.site(west), pair.site(east), false));
@@ -243,11 +254,11 @@ class RevocationsTest {
         pair.switchTo(east);
         pair.awaitPhase(west, Phase.FOLLOWING);
 
-        List.of(east, west).forEach(this::assertHoldsItsCredentials);
+        List.of(east, west).forEach(site -> assertHoldsItsCredentials(pair, site));
         pair.awaitSameTables();
     }
 
-    private void assertHoldsItsCredentials(SimulatedCluster site) {
+    private static void assertHoldsItsCredentials(Pair pair, SimulatedCluster site) {
         assertThat(pair.await(pair.at(site).staleReads().scanAsync(Scan.of(CREDENTIALS)))
                         .rows())
                 .anyMatch(row -> row.getString("id").charAt(0) == CredentialHold.MARK);

@@ -39,6 +39,16 @@ class SiteUpgradeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void theHoldOfAnOldSiteThatIsPromotedOutlastsANewCopy(boolean isOtherOld) {
+        try (Pair pair = Pair.atLevels(1, isOtherOld, true)) {
+            RevocationsTest.createCredentials(pair);
+
+            RevocationsTest.promoteAHeldStandbyAndGoBack(pair, true);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void eitherSiteMayGoFirst(boolean primaryFirst) {
         try (Pair pair = Pair.atLevel7()) {
             pair.follow();
