@@ -5,13 +5,13 @@ A reviewer who had written none of them tried to refute each. A refusal or a wai
 | the fault | verdict | now |
 | --- | --- | --- |
 | [A wrong disk row is served until the next comparison](bugs/a-wrong-row-is-served-until-it-is-found.md) | Fell | Open |
-| [A wrong old schema is served until its comparison ends](bugs/a-sealed-wrong-schema-spreads.md) | Fell | No lock manager of 0.9 runs calls under it. The rest is open |
+| [A wrong old schema is served until its comparison ends](bugs/a-sealed-wrong-schema-spreads.md) | Fell | Fixed |
 | [All machines boot from snapshots with no flag](bugs/epochs-after-secret-snapshots.md) | Fell, at a price | Open |
 | [Restored former seats serve alone](bugs/h10-folder-from-before-the-cluster-grew.md) | Fell, at the same price | Open |
 | [A machine is rolled back with its process](bugs/h10-two-histories-meet.md) | Stands for the loss, fell for the silence | Open |
 | [A `seats lost` that timed out takes effect later](bugs/a-failed-order-leaves-an-era.md) | Stands | A limit |
 
-Each has a test that is expected to fail, which its own file names.
+Each that is open has a test that is expected to fail, which its own file names.
 
 ## A wrong row
 
@@ -25,7 +25,7 @@ It was not built. It changes the stored form of every disk row, and so checkpoin
 The argument was that of the wrong row. But the nodes know at once: a seat compares the schema in use with its own, and the lock manager has asked the seats within a round trip. So they can refuse, and now do.
 A lock manager that agreed with the schema as a follower has its second disk already, so an ordinary failover does not wait. Withholding whenever any seat differs was rejected, since one wrong follower would stop the cluster for a whole comparison.
 
-What is left could be refused too, by holding back the definitions and the replicas. Nothing can change a lock manager of 0.7.0.
+The definitions and the replicas are now held back too. Nothing can change a lock manager of 0.7.0.
 
 ## Secret snapshots, and former seats
 

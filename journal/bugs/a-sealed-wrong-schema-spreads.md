@@ -11,5 +11,8 @@
 - **Rejected.** A full comparison before every rise of the level would read all rows to check a few kilobytes, and would leave the wrong schema in use. A vote before a reset's first registration would not help a cluster that has published it already.
 - **Cost.** One comparison of two lists of shared objects for each change of the schema. Below level 7, a node's first term as lock manager begins with one round trip in which the schema cannot change, or up to 1.5 s if a seat in reach does not answer.
 - **Calls ran under it meanwhile**, which 0.8 took for a limit. From 0.9 a lock manager withholds its tables until a second disk is known to store the schema in use, and a seat whose disk stores another withholds its own. At level 6 that adds a round trip to a reset. `WrongSchemaTest.noCallRunsUnderItMeanwhile`
-- **Open.** Clients are still given the wrong definitions until the comparison ends, and stale reads on a replica, or on the wrong seat if it has lost the lead, use them. A lock manager that still runs 0.7.0 asks nobody. `WrongSchemaTest.norIsItDescribedMeanwhile` is expected to fail.
+- **It was still described**, and stale reads used it on a replica, or on the wrong seat once that had lost the lead. Now every node polls the seats, and withholds its tables until a majority stores the schema in use. The lock manager withholds the definitions too.
+  That replaced the rule by which a follower's own disk was a witness, since after a restart it cannot know that the schema did not come from there. At level 6 a node's start now takes one more round trip, and a majority in reach.
+  The first try stopped the cluster: a node that withheld its disk tables also withheld its stored schema, so nobody answered a poll. `WrongSchemaTest.norIsItDescribedMeanwhile` and `norDoesAReplicaServeUnderIt`
+- **Older nodes.** One that still runs 0.7.0 asks nobody, and nothing can change that.
 - **Test.** `WrongSchemaTest`

@@ -11,7 +11,6 @@ import io.twinlog.transactions.state.Disputes;
 import io.twinlog.transactions.state.Disputes.Dispute;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.Quarantine;
-import io.twinlog.transactions.state.StoredSchema;
 import io.twinlog.transactions.state.TableRef;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -50,9 +49,6 @@ final class DivergenceEvidence {
     private long reviewedRevision;
     private boolean unrecorded;
     private boolean doubtsSchema;
-
-    /** The schema of that epoch may have come from this node's own disk, which is then no witness. */
-    private long ledInEpoch;
 
     private String logged = "";
 
@@ -183,19 +179,12 @@ final class DivergenceEvidence {
     }
 
     /**
-     * Below feature level 7 the schema in use may have come from one wrong disk. A lock manager waits for a second disk to agree, and
-     * any other seat serves unless its own disagrees.
+     * Below feature level 7 the schema in use may have come from one wrong disk, even this node's own. So every node waits until a
+     * majority is seen to store it. A follower whose own disk disagrees waits for the comparison.
      */
     private boolean mayHaveAWrongSchema(MemoryState memory) {
-        if (!SchemaChanges.needsMigration(memory.schema())) {
-            return false;
-        } else if (logs.leadership() != 0) {
-            ledInEpoch = memory.epoch();
-            return !memory.isSchemaSeconded();
-        } else if (memory.ownDisk() == StoredSchema.Stance.AGREES && ledInEpoch != memory.epoch()) {
-            memory.secondSchema();
-        }
-        return memory.ownDisk() == StoredSchema.Stance.DIFFERS;
+        return SchemaChanges.needsMigration(memory.schema())
+                && (!memory.isSchemaSeconded() || (logs.leadership() == 0 && memory.differsFromOwnDisk()));
     }
 
     void review() {

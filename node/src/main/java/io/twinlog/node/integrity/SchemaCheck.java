@@ -39,13 +39,7 @@ final class SchemaCheck {
             stored = disk.schema();
             boolean before = differs;
             differs = StoredSchema.differ(stored, inUse);
-            engine.memory()
-                    .noteOwnDisk(
-                            differs
-                                    ? StoredSchema.Stance.DIFFERS
-                                    : stored.revision() == inUse.revision()
-                                            ? StoredSchema.Stance.AGREES
-                                            : StoredSchema.Stance.UNKNOWN);
+            engine.memory().noteOwnDisk(differs);
             if (differs && !before) {
                 LOG.error("This node's stored schema differs from the one in use, so the seats are compared");
             }

@@ -233,7 +233,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
 
         if (roles.current() instanceof Role.Leading(Registrar _, LockManager manager)) {
             callQuarantine.poll(now);
-            wait = Math.min(wait, schemaPoll.poll(memory(), now));
+            wait = Math.min(wait, schemaPoll.poll(memory(), true, now));
             manager.limitTables(shares.tableLimitBytes());
             wait = Math.min(wait, manager.poll(now));
             wait = Math.min(wait, tendDiskRows(now));
@@ -242,6 +242,7 @@ public final class Engine implements MemoryMachine, LoopRequests, AutoCloseable 
 
         } else {
             wait = Math.min(wait, tendDiskRows(now));
+            wait = Math.min(wait, schemaPoll.poll(memory(), false, now));
             wait = Math.min(wait, memory().expiryClock().follow(now));
         }
         callQuarantine.reviewLostReads(now);

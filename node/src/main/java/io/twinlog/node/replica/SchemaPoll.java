@@ -22,7 +22,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Has the lock manager read the seats' stored schemas before it changes one from below feature level 7. Such a schema may have come
- * from one wrong disk, and a change would write it to all. Seats of release 0.7 answer too, since it asks only for rows.
+ * from one wrong disk, and a change would write it to all. Any other node reads them before it serves under it. Seats of release 0.7 answer too,
+ * since it asks only for rows.
  */
 final class SchemaPoll {
     private static final long FIRST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -41,6 +42,7 @@ final class SchemaPoll {
     private Map<String, Schema> stored = new HashMap<>();
 
     private long leadership;
+    private long epoch;
     private long begunAtNanos;
     private long roundNanos;
     private long nextRoundAtNanos;
@@ -58,16 +60,19 @@ final class SchemaPoll {
         return contested && leadership == logs.leadership();
     }
 
-    /** Only on the lock manager. Returns the nanoseconds until it has more to do. */
-    long poll(MemoryState memory, long nowNanos) {
+    /** Returns the nanoseconds until it has more to do. */
+    long poll(MemoryState memory, boolean leads, long nowNanos) {
         Schema inUse = memory.schema();
-        if (memory.isSchemaConfirmed()) {
+        if (leads ? memory.isSchemaConfirmed() : memory.isSchemaSeconded()) {
             return Long.MAX_VALUE;
         } else if (!SchemaChanges.needsMigration(inUse)) {
-            confirm(memory);
+            if (leads) {
+                end(memory, true);
+            }
             return Long.MAX_VALUE;
         }
-        if (leadership != logs.leadership()) {
+        if (leadership != logs.leadership() || epoch != memory.epoch()) {
+            epoch = memory.epoch();
             leadership = logs.leadership();
             stored = new HashMap<>();
             begunAtNanos = nowNanos;
@@ -83,7 +88,7 @@ final class SchemaPoll {
         }
         if (changed) {
             changed = false;
-            judge(memory, nowNanos);
+            judge(memory, leads, nowNanos);
         }
         return nextRoundAtNanos - nowNanos;
     }
@@ -124,13 +129,14 @@ final class SchemaPoll {
         }
     }
 
-    private void judge(MemoryState memory, long nowNanos) {
+    private void judge(MemoryState memory, boolean leads, long nowNanos) {
         Schema inUse = memory.schema();
         List<String> seats = Seat.names(logs.seats());
         List<String> heard = seats.stream()
                 .filter(seat -> stored.getOrDefault(seat, Schema.EMPTY).revision() == inUse.revision())
                 .toList();
-        contested = heard.stream().anyMatch(seat -> StoredSchema.differ(stored.getOrDefault(seat, inUse), inUse));
+        contested =
+                leads && heard.stream().anyMatch(seat -> StoredSchema.differ(stored.getOrDefault(seat, inUse), inUse));
         long agreeing = heard.stream()
                 .filter(seat -> !StoredSchema.differ(stored.getOrDefault(seat, inUse), inUse))
                 .count();
@@ -139,15 +145,17 @@ final class SchemaPoll {
         }
         Set<String> inReach = logs.diskIds().keySet();
         boolean complete = heard.containsAll(inReach) || nowNanos - begunAtNanos >= PATIENCE_NANOS;
-        if (!contested && complete && 2 * heard.size() > seats.size()) {
-            confirm(memory);
+        if (leads ? !contested && complete && 2 * heard.size() > seats.size() : memory.isSchemaSeconded()) {
+            end(memory, leads);
         }
     }
 
-    private void confirm(MemoryState memory) {
-        memory.confirmSchema();
+    private void end(MemoryState memory, boolean confirms) {
+        if (confirms) {
+            memory.confirmSchema();
+        }
         stored = new HashMap<>();
         contested = false;
-        leadership = 0;
+        epoch = 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.simulation;
 
+import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.Scripts.DISK;
 import static io.twinlog.simulation.Scripts.MEMORY;
@@ -13,7 +14,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.bugs.KnownBug;
+import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.node.leader.EngineSettings;
@@ -25,6 +26,7 @@ import io.twinlog.protocol.Schema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -71,13 +73,39 @@ class WrongSchemaTest {
     }
 
     @Test
-    @KnownBug(journal = "a-sealed-wrong-schema-spreads", failsWith = "the schema that a client is given")
     void norIsItDescribedMeanwhile() {
         resetWithEachSeatWrong(
                 true,
-                () -> assertThat(text(cluster.await(cluster.connect().tables().schemaAsync())))
+                () -> assertThat(text(cluster.await(cluster.connect()
+                                .withTimeout(Duration.ofMinutes(1))
+                                .tables()
+                                .schemaAsync())))
                         .as("the schema that a client is given")
                         .doesNotContain(WRONG));
+    }
+
+    @Test
+    void norDoesAReplicaServeUnderIt() {
+        resetWithEachSeatWrong(true, () -> {
+            SimulatedNode replica = cluster.addReplica();
+            allowHighestLevel(replica);
+            replica.start();
+            cluster.await(
+                    "it has the schema",
+                    () -> text(replica.node().engine().stillMemory().schema()).contains(WRONG));
+            Twinlog there = cluster.connect()
+                    .withTimeout(Duration.ofMinutes(1))
+                    .onNode(replica.host().address());
+
+            Optional<Row> row = Optional.empty();
+            for (int tries = 0; row.isEmpty() && tries < 600; tries++) {
+                cluster.runFor(SECOND / 10);
+                row = cluster.await(
+                        there.staleReads().getAsync(DISK, with("id", "a")).exceptionally(_ -> Optional.empty()));
+            }
+
+            assertThat(row.orElseThrow().getLong(RIGHT)).isOne();
+        });
     }
 
     @Test
@@ -237,7 +265,7 @@ class WrongSchemaTest {
     private void expectRepairOf(SimulatedNode wrong) {
         cluster.await("the level rises", () -> wrong.node().cluster().featureLevel() == FeatureLevel.HIGHEST);
 
-        for (SimulatedNode node : cluster.nodes()) {
+        for (SimulatedNode node : cluster.nodes().subList(0, 3)) {
             assertThat(text(node.node().disk().schema()))
                     .as("stored on %s", node)
                     .contains(RIGHT)

@@ -61,6 +61,10 @@ public final class SchemaChanges {
 
     /** The time by which rows expire follows the schema, if it runs. Identities go only with the schema that the session is sent. */
     private static void read(Workspace workspace, ByteSink result) {
+        if (needsMigration(workspace.schema()) && !workspace.state.isSchemaSeconded()) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    "the schema is withheld until a majority of the seats is seen to store the one in use");
+        }
         workspace.schema().withoutRowData().with(Identities.NONE).write(result);
         ExpiryClock clock = workspace.state.expiryClock();
         boolean running = clock.isRunning();

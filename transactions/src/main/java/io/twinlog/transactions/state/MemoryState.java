@@ -42,7 +42,7 @@ public final class MemoryState {
     private volatile boolean schemaConfirmed;
     private volatile String waitForOtherSite = "";
     private boolean schemaSeconded;
-    private StoredSchema.Stance ownDisk = StoredSchema.Stance.UNKNOWN;
+    private boolean differsFromOwnDisk;
     private long registration;
     private String registeredNode = "";
     private LogWatermark committed = LogWatermark.START;
@@ -115,7 +115,7 @@ public final class MemoryState {
         return schemaConfirmed;
     }
 
-    /** Whether a disk besides the one that the schema in use came from is known to store it, or there is no other. */
+    /** Whether a majority of the seats is known to store the schema in use. */
     public boolean isSchemaSeconded() {
         return schemaSeconded || schemaConfirmed;
     }
@@ -124,13 +124,13 @@ public final class MemoryState {
         schemaSeconded = true;
     }
 
-    /** What this node's disk says of the schema in use. */
-    public StoredSchema.Stance ownDisk() {
-        return ownDisk;
+    /** Whether this node's disk stores another schema under the revision in use. */
+    public boolean differsFromOwnDisk() {
+        return differsFromOwnDisk;
     }
 
-    public void noteOwnDisk(StoredSchema.Stance stance) {
-        ownDisk = stance;
+    public void noteOwnDisk(boolean differs) {
+        differsFromOwnDisk = differs;
     }
 
     public void confirmSchema() {

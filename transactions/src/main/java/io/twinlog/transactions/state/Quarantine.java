@@ -1,5 +1,6 @@
 package io.twinlog.transactions.state;
 
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Schema;
 import io.twinlog.protocol.Storage;
@@ -34,8 +35,9 @@ public record Quarantine(Map<TableRef, String> tables, Map<Storage, String> kind
         return reasonFor(table) != null;
     }
 
+    /** The stored schema is no table's row, and is what other nodes ask for to end a doubt about the one in use. */
     public boolean withholdsDiskRow(byte[] storeKey) {
-        return withholds(new TableRef(DiskKeys.tableOf(storeKey), true));
+        return storeKey[0] == StoreKeys.ROWS && withholds(new TableRef(DiskKeys.tableOf(storeKey), true));
     }
 
     private @Nullable String reasonFor(TableRef table) {

@@ -109,11 +109,4 @@ public final class StoredSchema {
     private static byte[] keyOf(int tableId) {
         return DiskKeys.state(DiskKeys.TABLE).writeInt(tableId).toByteArray();
     }
-
-    /** How a stored schema stands to the one in use. Those of two revisions cannot be compared. */
-    public enum Stance {
-        UNKNOWN,
-        AGREES,
-        DIFFERS
-    }
 }
