@@ -6,8 +6,11 @@ import io.twinlog.ports.WriteBatch;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.transactions.state.ChangeLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
@@ -50,6 +53,7 @@ final class Reclaimer implements AutoCloseable {
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tables-reclaimer", true));
 
+    private final Set<ByteBuffer> mergedCuts = new HashSet<>();
     private int periodsWaited;
 
     Reclaimer(ColumnFamilies families, long memtableBytes) {
@@ -87,14 +91,18 @@ final class Reclaimer implements AutoCloseable {
     }
 
     /**
-     * Returns once the files hold nothing of any range that was deleted before the call. It does nothing while there is a
-     * snapshot, since a merge keeps the rows that the snapshot can see.
+     * Returns once the files hold nothing of any range that was deleted before the call. While there is a snapshot, a merge keeps the
+     * rows that it can see. Then only the change log's later segments go.
      */
     synchronized void reclaim() throws RocksDBException {
         List<byte[]> notes = notes(rocks);
-        if (notes.isEmpty() || rocks.getLongProperty("rocksdb.num-snapshots") > 0) {
+        if (notes.isEmpty()) {
+            return;
+        } else if (rocks.getLongProperty("rocksdb.num-snapshots") > 0) {
+            mergeNewCuts(notes);
             return;
         }
+        mergedCuts.clear();
         try (FlushOptions flush = new FlushOptions();
                 WriteOptions how = new WriteOptions()) {
             rocks.flush(flush.setWaitForFlush(true), families.all());
@@ -114,6 +122,16 @@ final class Reclaimer implements AutoCloseable {
                 rocks.flush(flush, families.all());
             } finally {
                 rocks.setDBOptions(RocksOptions.newListOfFilesAtEachChange(false));
+            }
+        }
+    }
+
+    /** Their notes stay, for what the snapshot still holds. */
+    private void mergeNewCuts(List<byte[]> notes) throws RocksDBException {
+        for (byte[] note : notes) {
+            if (isCut(note) && mergedCuts.add(ByteBuffer.wrap(note))) {
+                ByteSource range = rangeIn(note);
+                merge(range.readBytes(), range.readBytes());
             }
         }
     }

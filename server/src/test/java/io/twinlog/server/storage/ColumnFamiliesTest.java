@@ -167,12 +167,25 @@ class ColumnFamiliesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-comparison-keeps-the-cut-change-log", failsWith = "the blob files after the cut")
     void aSegmentThatNoSnapshotSeesLeavesTheFilesWhenItIsCut() throws IOException {
         try (Database tables = open()) {
             tables.keepPassingRowsApart();
             tables.takeSnapshot();
             tables.write(List.of(new WriteBatch().put(change(0, 5, 1), anyValue(500))), true);
+            tables.write(List.of(new WriteBatch().deleteRange(segmentStart(0), segmentStart(1))), false);
+            tables.reclaim();
+
+            assertThat(blobFiles()).as("the blob files after the cut").isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "a-comparison-keeps-the-cut-change-log", failsWith = "the blob files after the cut")
+    void soDoesOneThatIsOlderThanASnapshot() throws IOException {
+        try (Database tables = open()) {
+            tables.keepPassingRowsApart();
+            tables.write(List.of(new WriteBatch().put(change(0, 5, 1), anyValue(500))), true);
+            tables.takeSnapshot();
             tables.write(List.of(new WriteBatch().deleteRange(segmentStart(0), segmentStart(1))), false);
             tables.reclaim();
 
