@@ -317,7 +317,7 @@ class ErasTest {
         start(1, 3);
         rebootTwoWithClocksAhead(0, 0);
         long seen = goOnWithoutTheLast(EpochBound.HIGHEST);
-        assertThat(seen).isGreaterThan(EpochBound.HIGHEST);
+        assertThat(EpochBound.checked(seen)).isGreaterThan(EpochBound.HIGHEST);
 
         List<SimulatedNode> left = rebootTwoWithClocksAhead(0, 0);
         assertThat(goOnWithoutTheLast(0)).isGreaterThan(seen);
