@@ -29,7 +29,7 @@ Orders and refusals happen on any node, and `seats lost` happens when nothing ca
 
 ## Floods
 
-A ring of refusals would let an anonymous flood push out the one refusal that matters. So nothing is ever pushed out, and what comes in is rationed by credential. A flood that never ends costs two entries a minute on each node.
+A ring of refusals would let an anonymous flood push out the one refusal that matters. So nothing is ever pushed out, and what comes in is rationed by credential. A flood that never ends costs two entries a minute on each node, and one whenever its count has [doubled](bugs/a-note-ends-with-its-node.md).
 
 ## Left out
 

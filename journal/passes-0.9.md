@@ -47,8 +47,6 @@ The mends of the last ten have had no independent test.
 - Three TLS warnings of a bad packet length appeared on delayed connections.
 - While the lock manager's zone stalled on a crowded machine, sound zones were put on probation.
 - A first write with a time to live to 1,020 tables in one transaction timed out after 60 s.
-- `--epoch-above 5000000000000` gives an epoch that the flag then refuses.
 - A seat that was killed just after a table's drop kept 459 MiB of log, where the others kept under 10.
-- `audit --follow` once exited with 5 when nodes died at its start. It repeats entries in a pair with a site at level 7.
-- A plain switch leaves a refused `change site` in the trail.
+- `audit --follow` repeats entries in a pair with a site at level 7.
 - Not tried: tenants' caps, 100,000 leases, 30,000 clients, a peer that dies in a scale-down, and eras or changes of seats under the record of clients.

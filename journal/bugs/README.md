@@ -8,13 +8,13 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A crowd of clients slows a failover](w4-a-crowd-slows-a-failover.md) | Partly fixed |
-| [The change log keeps what was cut while the seats are compared](a-comparison-keeps-the-cut-change-log.md) | Open |
+| [The change log keeps what was cut while the seats are compared](a-comparison-keeps-the-cut-change-log.md) | Partly fixed |
 | [`verify` and a standby's first copy are slow under load](whole-table-jobs-are-slow-under-load.md) | Open |
 | [A failover under a crowd is slow on starved nodes](z4-a-failover-on-starved-nodes-is-slow.md) | Partly fixed |
 | [A failover waits for a slow follower's backlog](a-failover-waits-for-a-slow-followers-backlog.md) | Open |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Open |
 | [A restart beside an empty disk and lost tables leaves no majority](a-restart-beside-lost-tables-leaves-no-majority.md) | Open |
-| [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Partly fixed |
+| [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Fixed |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | A limit |
 | [A stream of large commits can keep a read replica copying](large-entries-outrun-a-replica.md) | A limit |
 | [A wrong disk row was served and copied until somebody ran `verify`](a-wrong-row-is-served-until-it-is-found.md) | Partly fixed |
@@ -579,7 +579,9 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | A limit |
-| [A note for the trail can end with its node](a-note-ends-with-its-node.md) | Open |
+| [A note for the trail can end with its node](a-note-ends-with-its-node.md) | Partly fixed |
+| [A switch left a refusal in the trail, and `audit --follow` gave up at its start](a-switch-left-a-refusal-in-the-trail.md) | Fixed |
+| [`--epoch-above` refused an epoch that it had led to](the-flag-refused-an-epoch-that-it-led-to.md) | Fixed |
 | [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |
 | [A change of a credential froze the management routes](a-grant-freezes-the-management-routes.md) | Fixed |
 | [A committed HTTP write was told "unknown" when its answer had no room](k11-http-answer-without-room.md) | Fixed |

@@ -112,17 +112,23 @@ public record Devices(Twinlog db, String tables) {
         return db.threads().await(() -> kickAsync(clientId));
     }
 
-    /**
-     * Like {@link #kick}, but it does nothing unless the device that is listed is of this tenant.
-     *
-     * @param guard runs first in the transaction that records it, and may throw
-     */
+    /** @param guard runs first in the transaction that records it, and may throw */
+    public Optional<Device> kick(String clientId, Consumer<Transaction> guard) {
+        return kick(clientId, null, guard);
+    }
+
+    /** The same, but it does nothing unless the device that is listed is of this tenant. */
     public Optional<Device> kickOfTenant(String clientId, String tenant, Consumer<Transaction> guard) {
+        return kick(clientId, tenant, guard);
+    }
+
+    private Optional<Device> kick(String clientId, @Nullable String tenant, Consumer<Transaction> guard) {
         Steps look = new Steps();
         RowStep owner = look.get(clients(), with("id", clientId));
         Result found = db.run(look);
-        Optional<Device> own = found.row(owner).map(Device::of).filter(device -> tenant.equals(device.tenant()));
-        if (own.isPresent()) {
+        Optional<Device> own =
+                found.row(owner).map(Device::of).filter(device -> tenant == null || tenant.equals(device.tenant()));
+        if (tenant == null || own.isPresent()) {
             Prepared recording = Prepared.once(
                     Kicks.recording(tables, clientId, found.version()).toProgram());
             var unused = db.transact(tx -> {

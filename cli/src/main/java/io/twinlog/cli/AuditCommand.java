@@ -15,7 +15,9 @@ import io.twinlog.standby.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,7 +78,7 @@ final class AuditCommand extends ClientCommand {
             return trim(db, Version.parse(trimmedThrough));
         }
         String start = after == null && since == null && follows
-                ? new Operator(db).status().join().version()
+                ? patiently(db, () -> new Operator(db).status()).version()
                 : after;
         AuditReads.Query query = new AuditReads.Query(
                 start == null ? Version.ZERO : Version.parse(start),
@@ -92,8 +94,8 @@ final class AuditCommand extends ClientCommand {
             return ExitCodes.OK;
         }
         lastOfPrimary = query.after();
-        for (boolean first = true; ; first = false) {
-            AuditReads.Page page = readPage(new Audit(db), query, follows && !first);
+        while (true) {
+            AuditReads.Page page = readPage(db, query);
             if (hasChangedSite(db) && !query.after().equals(lastOfPrimary)) {
                 query = query.after(lastOfPrimary);
                 continue;
@@ -146,12 +148,17 @@ final class AuditCommand extends ClientCommand {
         return hasReachedCommits && query.after().compareTo(Version.parse(page.commitsAfter())) < 0;
     }
 
-    private static AuditReads.Page readPage(Audit audit, AuditReads.Query query, boolean waits)
-            throws InterruptedException {
+    private AuditReads.Page readPage(Twinlog db, AuditReads.Query query) throws InterruptedException {
+        return patiently(db, () -> new Audit(db).read(query));
+    }
+
+    /** Until a node has answered at all, the address may be wrong. */
+    private <T> T patiently(Twinlog db, Supplier<CompletableFuture<T>> call) throws InterruptedException {
         for (long pause = POLL_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
             try {
-                return audit.read(query).join();
+                return call.get().join();
             } catch (RuntimeException error) {
+                boolean waits = follows && db.protocolVersion() != 0;
                 if (!waits || Problem.of(error).filter(AuditCommand::mayPass).isEmpty()) {
                     throw error;
                 }

@@ -12,6 +12,8 @@ import io.twinlog.launcher.NodeSpec;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.protocol.KeyedRequests;
+import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -132,6 +134,45 @@ class TenantSafetyTest {
         awaitAudited("refused", "add user", "row_exists");
         awaitAudited("refused", "ban device", "too_large");
         awaitAudited("refused", "kick device", "no such device");
+    }
+
+    @Test
+    void aChangeHasItsEntryInItsOwnCommitAndOnlyANodeCanVouchForOne() {
+        Http acme = credential("atomic", "manage:mqtt/acme");
+        Http writer = credential("forger", "write:*");
+
+        String ofTenant = send(acme, "PUT /v1/devices/acme-1/ban {'ttlMs':60000}")
+                .ok()
+                .get("version")
+                .asText();
+        String ofWriter = send(writer, "PUT /v1/devices/acme-2/ban {'ttlMs':60000}")
+                .ok()
+                .get("version")
+                .asText();
+        String forged;
+        try (Twinlog db =
+                cluster.client().tokenFile(folder.resolve("forger.token")).connect()) {
+            forged = db.transact(tx -> {
+                        tx.note(new ChangeNote(new AuditWords("ban device", "acme-3"), "", "node x").encode());
+                        return true;
+                    })
+                    .version()
+                    .toString();
+        }
+
+        assertThat(versionsAndActionsOf("atomic")).containsExactly(ofTenant + " ban device");
+        assertThat(versionsAndActionsOf("forger"))
+                .containsExactly(ofWriter + " ban device", forged + " client: ban device");
+    }
+
+    private List<String> versionsAndActionsOf(String credential) {
+        return root.get("/v1/audit?actionsOnly=true&credential=" + credential)
+                .ok()
+                .get("entries")
+                .valueStream()
+                .map(entry -> entry.get("version").asText() + " "
+                        + entry.get("action").asText())
+                .toList();
     }
 
     @Test

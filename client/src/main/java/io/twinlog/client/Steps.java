@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.protocol.Value;
 import io.twinlog.protocol.program.Condition;
 import io.twinlog.protocol.program.Expression;
 import io.twinlog.protocol.program.Program;
@@ -133,6 +134,10 @@ public final class Steps {
 
     public void abort(String reason) {
         abort(Terms.value(reason));
+    }
+
+    void note(byte[] entry) {
+        append(() -> new Step.Note(Terms.value(Value.of(entry))));
     }
 
     void lockTable(String table, boolean exclusive) {

@@ -20,6 +20,7 @@ public final class Transaction {
     private @Nullable CompletableFuture<Result> latest;
 
     private @Nullable Piece closing;
+    private byte @Nullable [] note;
     private boolean ended;
 
     Transaction(Calls calls, Attempt attempt) {
@@ -139,6 +140,12 @@ public final class Transaction {
         ended = true;
     }
 
+    /** For Twinlog's own tools, from protocol version 7: an entry of the audit trail, in their format, that is part of the commit. */
+    public void note(byte[] entry) {
+        open();
+        note = entry.clone();
+    }
+
     private Steps open() {
         if (ended) {
             throw new IllegalStateException("this transaction takes no more steps");
@@ -192,10 +199,17 @@ public final class Transaction {
 
     CompletableFuture<Result> commit() {
         ended = true;
-        if (closing != null) {
+        Piece given = closing;
+        if (given != null) {
             sendWrites(false);
         }
-        Piece last = closing != null ? closing : takeUnsent();
+        if (note != null) {
+            if (given != null) {
+                var unused = inTurn(() -> attempt.read(given, 0));
+            }
+            unsent.note(note);
+        }
+        Piece last = given != null && note == null ? given : takeUnsent();
         return inTurn(() -> attempt.commit(last));
     }
 

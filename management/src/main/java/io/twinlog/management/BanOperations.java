@@ -117,39 +117,32 @@ public final class BanOperations {
                         "the device is on " + device.broker() + ", whose release knows no bans. Upgrade that broker")
                 .orElse(null);
         Columns key = key(tenant, clientId);
-        Version version = scope.db()
-                .transact(tx -> {
-                    if (tx.getForUpdate(table, key).isEmpty()) {
-                        boolean isOfATenant = !tenant.equals(Bans.EVERYBODY);
-                        Failure.checkLimit(
-                                tx.count(Scan.of(table).prefix(with("tenant", tenant))) + 1,
-                                isOfATenant ? MOST_OF_A_TENANT : MOST_FOR_EVERYBODY,
-                                isOfATenant ? "bans of a tenant" : "bans for all tenants");
-                    }
-                    return tx.put(
-                                    table,
-                                    key.and("untilMs", System.currentTimeMillis() + time.toMillis())
-                                            .and("reason", Rows.valueOf(reason)))
-                            .ttl(time);
-                })
-                .version();
+        Version version = scope.change(tx -> {
+            if (tx.getForUpdate(table, key).isEmpty()) {
+                boolean isOfATenant = !tenant.equals(Bans.EVERYBODY);
+                Failure.checkLimit(
+                        tx.count(Scan.of(table).prefix(with("tenant", tenant))) + 1,
+                        isOfATenant ? MOST_OF_A_TENANT : MOST_FOR_EVERYBODY,
+                        isOfATenant ? "bans of a tenant" : "bans for all tenants");
+            }
+            tx.put(
+                            table,
+                            key.and("untilMs", System.currentTimeMillis() + time.toMillis())
+                                    .and("reason", Rows.valueOf(reason)))
+                    .ttl(time);
+        });
         return Done.at(version, warning);
     }
 
     private static Done unban(Scope scope) {
         String tenant = tenantIn(scope);
         String clientId = scope.text("client");
-        return Done.at(scope.db()
-                .transact(tx -> {
-                    if (tx.getForUpdate(tableOf(scope), key(tenant, clientId)).isEmpty()) {
-                        throw ErrorCode.CONDITION_FAILED.failure(
-                                "the client ID " + Failure.quote(clientId) + " has no ban for "
-                                        + (tenant.equals(Bans.EVERYBODY)
-                                                ? "all tenants"
-                                                : "the tenant " + Failure.quote(tenant)));
-                    }
-                    return tx.delete(tableOf(scope), key(tenant, clientId));
-                })
-                .version());
+        return Done.at(scope.change(tx -> {
+            if (tx.getForUpdate(tableOf(scope), key(tenant, clientId)).isEmpty()) {
+                throw ErrorCode.CONDITION_FAILED.failure("the client ID " + Failure.quote(clientId) + " has no ban for "
+                        + (tenant.equals(Bans.EVERYBODY) ? "all tenants" : "the tenant " + Failure.quote(tenant)));
+            }
+            tx.delete(tableOf(scope), key(tenant, clientId));
+        }));
     }
 }

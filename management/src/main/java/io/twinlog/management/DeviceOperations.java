@@ -90,8 +90,8 @@ public final class DeviceOperations {
         String clientId = scope.text("client");
         String tenant = scope.tenant();
         Optional<Device> listed = tenant == null
-                ? scope.devices().kick(clientId)
-                : scope.devices().kickOfTenant(clientId, tenant, tx -> countKick(scope, tx, tenant));
+                ? scope.devices().kick(clientId, scope.noted(_ -> {}))
+                : scope.devices().kickOfTenant(clientId, tenant, scope.noted(tx -> countKick(scope, tx, tenant)));
         return new Kicked(listed.map(Connected::of).orElse(null), tenant == null || listed.isPresent());
     }
 

@@ -59,7 +59,8 @@ public final class LimitOperations {
         Policies policies = Subjects.madePolicies(scope);
         String warning = most == null ? null : doubtAbout(scope, subject);
         return Done.at(
-                policies.limit(scope.db(), subject, most, tx -> Subjects.requireOwn(scope, tx, subject)), warning);
+                policies.limit(scope.db(), subject, most, scope.noted(tx -> Subjects.requireOwn(scope, tx, subject))),
+                warning);
     }
 
     /** A limit may be set before its users are added, so a misspelled name is no error. A caller that may not read users gets no word. */

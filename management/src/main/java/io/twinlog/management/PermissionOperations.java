@@ -139,7 +139,7 @@ public final class PermissionOperations {
                     "this first permission would take all other topics from the connected devices."
                             + " Begin with \"permissions allow '#' --all\" and remove that last, or give --force");
         }
-        return Done.at(policies.add(scope.db(), edit.subject, edit.lists, patterns, tx -> {
+        return Done.at(policies.add(scope.db(), edit.subject, edit.lists, patterns, scope.noted(tx -> {
             edit.requireWithin(scope, tx);
             if (edit.allows && isConfined && !policies.confineAll(tx)) {
                 throw scope.forbidden("the first permission, which takes all other topics from every tenant's users");
@@ -149,13 +149,18 @@ public final class PermissionOperations {
                         MOST_CHARS_FROM_A_TENANT,
                         "characters in the topics of a subject that a tenant adds to");
             }
-        }));
+        })));
     }
 
     private static Done remove(Scope scope) {
         Edit edit = Edit.in(scope);
         return Done.at(scope.policies()
-                .remove(scope.db(), edit.subject, edit.lists, edit.topics, tx -> edit.requireWithin(scope, tx)));
+                .remove(
+                        scope.db(),
+                        edit.subject,
+                        edit.lists,
+                        edit.topics,
+                        scope.noted(tx -> edit.requireWithin(scope, tx))));
     }
 
     private static Verdict check(Scope scope) {

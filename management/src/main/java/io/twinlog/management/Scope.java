@@ -12,19 +12,23 @@ import io.twinlog.client.Result;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
 import io.twinlog.client.Steps;
+import io.twinlog.client.Transaction;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.TableDefinition;
+import io.twinlog.protocol.Version;
 import io.twinlog.server.json.Input;
 import io.twinlog.server.security.Delegation;
 import io.twinlog.server.security.Mandate;
+import io.twinlog.server.services.CommitNote;
 import io.twinlog.server.services.Invocation;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,19 +46,42 @@ record Scope(
         Input arguments,
         String tables,
         @Nullable String tenant,
-        String secret) {
+        String secret,
+        CommitNote note) {
     static Scope of(Invocation call) {
         Delegation delegation = call.delegation();
         Input arguments = call.arguments();
         if (delegation == null) {
             return new Scope(
-                    call.db(), arguments, arguments.optional("tables", Input::text, BrokerTables.DEFAULT), null, "");
+                    call.db(),
+                    arguments,
+                    arguments.optional("tables", Input::text, BrokerTables.DEFAULT),
+                    null,
+                    "",
+                    call.note());
         }
         Mandate mandate = delegation.mandate();
         if (!arguments.optional("tables", Input::text, mandate.tables()).equals(mandate.tables())) {
             throw ErrorCode.FORBIDDEN.failure("the credential is only for the tables " + mandate.tables());
         }
-        return new Scope(call.db(), arguments, mandate.tables(), mandate.tenant(), delegation.token());
+        return new Scope(call.db(), arguments, mandate.tables(), mandate.tenant(), delegation.token(), call.note());
+    }
+
+    /** Makes the request's change, together with its entry in the audit trail. */
+    Version change(Consumer<Transaction> steps) {
+        return db.transact(tx -> {
+                    noted(steps).accept(tx);
+                    return true;
+                })
+                .version();
+    }
+
+    /** For a change whose transaction is made elsewhere, and begins with these steps. */
+    Consumer<Transaction> noted(Consumer<Transaction> steps) {
+        return tx -> {
+            note.attachTo(tx);
+            steps.accept(tx);
+        };
     }
 
     String text(String argument) {

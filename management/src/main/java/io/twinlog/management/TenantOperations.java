@@ -58,7 +58,7 @@ public final class TenantOperations {
         }
         Columns row = key(scope).and(changes);
         String table = scope.made(Tenants.definition(scope.tables()));
-        return Done.at(scope.db().transact(tx -> tx.upsert(table, row)).version());
+        return Done.at(scope.change(tx -> tx.upsert(table, row)));
     }
 
     private static void checkTopic(String topic) {
@@ -70,9 +70,8 @@ public final class TenantOperations {
 
     private static Done remove(Scope scope) {
         Columns key = key(scope);
-        return Done.at(scope.db()
-                .transact(tx -> tx.delete(Tenants.definition(scope.tables()).name(), key))
-                .version());
+        return Done.at(
+                scope.change(tx -> tx.delete(Tenants.definition(scope.tables()).name(), key)));
     }
 
     private static Columns key(Scope scope) {

@@ -142,22 +142,20 @@ public final class UserOperations {
                 : user.and("tenant", Rows.valueOf(scope.tenant()));
         Columns row = placed.values().containsKey("enabled") ? placed : placed.and("enabled", true);
         String table = upToDateTable(scope);
-        Version version = scope.db()
-                .transact(tx -> {
-                    Optional<Allowance> bounds = Allowance.of(scope, tx);
-                    bounds.ifPresent(allowance -> {
-                        allowance.requireName(name);
-                        profile.requireWithin(allowance, List.of(), List.of());
-                        requireNoInheritance(scope, tx, name, allowance);
-                    });
-                    if (tx.getForUpdate(table, with("name", name)).isPresent()) {
-                        throw ErrorCode.ROW_EXISTS.failure(
-                                "the user " + Failure.quote(name) + " exists; see users change and users password");
-                    }
-                    bounds.ifPresent(allowance -> requireNoOpenTopics(scope, tx, name, allowance));
-                    return tx.insert(table, row);
-                })
-                .version();
+        Version version = scope.change(tx -> {
+            Optional<Allowance> bounds = Allowance.of(scope, tx);
+            bounds.ifPresent(allowance -> {
+                allowance.requireName(name);
+                profile.requireWithin(allowance, List.of(), List.of());
+                requireNoInheritance(scope, tx, name, allowance);
+            });
+            if (tx.getForUpdate(table, with("name", name)).isPresent()) {
+                throw ErrorCode.ROW_EXISTS.failure(
+                        "the user " + Failure.quote(name) + " exists; see users change and users password");
+            }
+            bounds.ifPresent(allowance -> requireNoOpenTopics(scope, tx, name, allowance));
+            tx.insert(table, row);
+        });
         return new Saved(version.epoch(), version.toString(), password.generated());
     }
 
@@ -266,14 +264,7 @@ public final class UserOperations {
     /** Runs in one transaction with a read of the user's row. */
     private static Version withUser(Scope scope, BiConsumer<Transaction, Row> change) {
         String name = scope.text("name");
-        return scope.db()
-                .transact(tx -> {
-                    change.accept(
-                            tx,
-                            scope.visibleUser(
-                                    name, tx.getForUpdate(scope.users().table(), with("name", name))));
-                    return true;
-                })
-                .version();
+        return scope.change(tx -> change.accept(
+                tx, scope.visibleUser(name, tx.getForUpdate(scope.users().table(), with("name", name)))));
     }
 }

@@ -60,6 +60,11 @@ public interface Access {
         return true;
     }
 
+    /** Whether a node of this cluster has vouched for the bytes. Without credentials, anybody's word counts. */
+    default boolean isSealedByANode(byte[] content, String seal) {
+        return principal().isEmpty();
+    }
+
     default Caps caps() {
         return Caps.NONE;
     }

@@ -4,9 +4,11 @@ import static io.twinlog.cli.operate.Fixtures.PATIENCE;
 import static io.twinlog.cli.operate.Fixtures.createTables;
 import static io.twinlog.cli.operate.Fixtures.keys;
 import static io.twinlog.cli.operate.Fixtures.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.cli.Main;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.TwinlogException;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,6 +107,60 @@ class StrangerNodeTest {
         } finally {
             replica.destroyForcibly().onExit().join();
         }
+    }
+
+    private interface Outage {
+        void meet(NodeSpec replica, Twinlog there) throws Exception;
+    }
+
+    private void whileOnlyAReplicaAnswers(Outage outage) throws Exception {
+        NodeSpec at = NodeSpec.onLoopback(1).getFirst();
+        Process replica = startReplica(at, List.of("--root-hash=" + ours.rootHash()));
+        try (Twinlog db = connect(at.seat(), ours)) {
+            awaitStatus(db.onNode(at.seat()), NodeStatus::ready);
+            cluster.pause("n1");
+            outage.meet(at, db.onNode(at.seat()));
+        } finally {
+            cluster.resume("n1");
+            replica.destroyForcibly().onExit().join();
+        }
+    }
+
+    @Test
+    void aReplicaHoldsAnOrdersAnswerWhileItsEntryCannotBeCommitted() throws Exception {
+        whileOnlyAReplicaAnswers((_, there) -> {
+            long begun = System.nanoTime();
+
+            there.admin("close-client", "{\"client\":\"r1.zz\"}");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - begun)).isGreaterThan(Duration.ofMillis(900));
+        });
+    }
+
+    @Test
+    void aFollowerOfTheTrailWaitsOutAnOutageAtItsStart() throws Exception {
+        whileOnlyAReplicaAnswers((replica, _) -> {
+            List<String> words = List.of(
+                    "audit",
+                    "--follow",
+                    "--since=1h",
+                    "--json",
+                    "--timeout-ms=3000",
+                    "--token-file=" + ours.rootToken(),
+                    "--connect=" + replica.seat());
+            Process follower = Jvm.process(List.of(), List.of(), Main.class.getName(), words)
+                    .start();
+            try {
+                assertThat(follower.waitFor(15, TimeUnit.SECONDS))
+                        .as("whether it has given up")
+                        .isFalse();
+                cluster.resume("n1");
+
+                assertThat(follower.inputReader(UTF_8).readLine()).contains("\"action\"");
+            } finally {
+                follower.destroyForcibly().onExit().join();
+            }
+        });
     }
 
     private Process startReplica(NodeSpec at, List<String> flags) throws IOException {

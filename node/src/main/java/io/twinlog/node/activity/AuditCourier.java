@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Takes a node's notes to the lock manager, one batch at a time, until that has committed them. A batch is committed twice only if the
- * lock manager changes before it has answered. The loop alone uses it.
+ * Takes a node's notes to the lock manager, one batch at a time, until that has committed them. Below feature level 8, a batch is committed
+ * twice if the lock manager changes before it has answered. The loop alone uses it.
  */
 public final class AuditCourier {
     /** Commits notes, and says whether that worked. It never calls back once this node has been deposed. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The notes that a node has yet to get into the audit trail. Administrators' actions, the changes that it has made for others, what those
@@ -22,6 +23,9 @@ import java.util.function.Function;
  */
 public final class AuditQueue {
     public static final int RATION_OF_REFUSALS = 30;
+
+    /** The action of a note that counts the refusals past a ration. */
+    public static final String MORE_REFUSALS = "more refusals";
 
     public static final CompletableFuture<?> NO_WAIT = CompletableFuture.completedFuture(true);
 
@@ -35,8 +39,11 @@ public final class AuditQueue {
     private static final int BATCH_NOTES = 300;
     private static final int BATCH_CHARS = 256 << 10;
 
-    /** A credential's count is noted this often. */
+    /** A credential's count is noted this often, and whenever it has doubled. */
     static final long COUNT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A wall clock that goes back by less than this makes no two notes equal. */
+    private static final long RECENT_MILLIS = 10_000;
 
     private static final int MOST_CREDENTIALS = 1000;
 
@@ -71,6 +78,7 @@ public final class AuditQueue {
         long wholeAtNanos;
 
         long unlisted;
+        long counted;
         long countAtNanos;
 
         Ration(long nowNanos) {
@@ -116,11 +124,12 @@ public final class AuditQueue {
                             && (own == null || own.isBelow(OWN_NOTES, OWN_CHARS)));
         }
 
-        void list(AuditNote note) {
+        AuditNote list(AuditNote note) {
             notes.add(note);
             ofAll.add(note, 1);
             byCredential.computeIfAbsent(note.credential(), _ -> new Backlog()).add(note, 1);
             dueAtNanos = Long.MIN_VALUE;
+            return note;
         }
 
         private AuditNote unlistFirst() {
@@ -133,26 +142,46 @@ public final class AuditQueue {
             return note;
         }
 
-        void add(String credential, String address, AuditWords words, String refusal) {
-            var _ = add(note(credential, address, words, refusal, 1));
+        /** Returns what it has listed: this note, a count, or nothing. */
+        @Nullable
+        AuditNote add(AuditNote note) {
+            String credential = note.credential();
+            String payer = payerFor(credential);
+            if (admits(credential)) {
+                return list(distinct(note));
+            }
+            Ration ration = rationOf(payer);
+            return ration.unlisted > ration.counted && hasRoomFor(payer) ? list(takeCount(payer, ration)) : null;
         }
 
-        /** Returns false if it is only counted. */
-        boolean add(AuditNote note) {
-            String credential = note.credential();
+        /** Spends the ration on one entry, or else counts it. */
+        boolean admits(String credential) {
+            Ration ration = rationOf(payerFor(credential));
             long now = clock.nowNanos();
-            boolean hasPlace = rations.size() < MOST_CREDENTIALS || rations.containsKey(credential);
-            Ration ration = rations.computeIfAbsent(hasPlace ? credential : OTHERS, _ -> new Ration(now));
             long spentNanos = Math.max(0, ration.wholeAtNanos - now);
             if (spentNanos <= (size - 1) * periodNanos && hasRoomFor(credential)) {
                 ration.wholeAtNanos = now + spentNanos + periodNanos;
-                list(note);
                 return true;
             } else if (ration.unlisted++ == 0) {
                 ration.countAtNanos = now + COUNT_NANOS;
                 dueAtNanos = Math.min(dueAtNanos, ration.countAtNanos);
             }
             return false;
+        }
+
+        private String payerFor(String credential) {
+            return rations.size() < MOST_CREDENTIALS || rations.containsKey(credential) ? credential : OTHERS;
+        }
+
+        private Ration rationOf(String payer) {
+            return rations.computeIfAbsent(payer, _ -> new Ration(clock.nowNanos()));
+        }
+
+        private AuditNote takeCount(String payer, Ration ration) {
+            AuditNote count = note(payer, "", ofCount, "", ration.unlisted);
+            ration.counted += ration.unlisted;
+            ration.unlisted = 0;
+            return distinct(count);
         }
 
         /** Returns when it next has something. */
@@ -164,8 +193,7 @@ public final class AuditQueue {
             for (Map.Entry<String, Ration> entry : rations.entrySet()) {
                 Ration ration = entry.getValue();
                 if (ration.unlisted > 0 && now >= ration.countAtNanos && taken.hasRoom()) {
-                    taken.add(note(entry.getKey(), "", ofCount, "", ration.unlisted));
-                    ration.unlisted = 0;
+                    taken.add(takeCount(entry.getKey(), ration));
                 }
                 due = ration.unlisted > 0 ? Math.min(due, ration.countAtNanos) : due;
             }
@@ -181,6 +209,7 @@ public final class AuditQueue {
     private final Line refusals = lineOfRefusals();
     private final Line failedChanges = lineOfRefusals();
     private final Line failedReads = lineOfRefusals();
+    private final Map<Long, Long> lastMillisByContent = new HashMap<>();
     private Function<AuditNote, CompletableFuture<?>> keeper = _ -> NO_WAIT;
     private volatile long dueAtNanos = Long.MAX_VALUE;
 
@@ -189,22 +218,24 @@ public final class AuditQueue {
     }
 
     private Line lineOfRefusals() {
-        return new Line(RATION_OF_REFUSALS, Duration.ofMinutes(1), "more refusals");
+        return new Line(RATION_OF_REFUSALS, Duration.ofMinutes(1), MORE_REFUSALS);
     }
 
     /** For an administrator's order. It has no ration, even if it fails. Returns its note. */
     public synchronized AuditNote addAction(String credential, String address, AuditWords words, String failure) {
-        AuditNote note = note(credential, address, words, failure, 1);
+        AuditNote note = distinct(note(credential, address, words, failure, 1));
         addAction(note);
         return note;
     }
 
-    /** For an order that keeps the time at which it was given. */
+    /** For a note that stays just as it is, since the trail may have it already. */
     public synchronized void addAction(AuditNote note) {
-        var _ = orders.add(note);
+        if (orders.admits(note.credential())) {
+            var _ = orders.list(note);
+        }
     }
 
-    /** The keeper gets each refusal that is listed, and completes once that would outlast this process. It never fails. */
+    /** The keeper gets each refusal or count that a refusal lists, and completes once that would outlast this process. It never fails. */
     public synchronized void keepRefusalsWith(Function<AuditNote, CompletableFuture<?>> newKeeper) {
         keeper = newKeeper;
     }
@@ -225,8 +256,8 @@ public final class AuditQueue {
             case FAILED_CHANGE -> failedChanges;
             case FAILED_READ -> failedReads;
         };
-        AuditNote note = note(credential, address, words, why, 1);
-        return line.add(note) ? keeper.apply(note) : NO_WAIT;
+        AuditNote listed = line.add(note(credential, address, words, why, 1));
+        return listed == null ? NO_WAIT : keeper.apply(listed);
     }
 
     /** Whoever can refuse a change asks this first. */
@@ -240,11 +271,8 @@ public final class AuditQueue {
      * @param hadRoom whether {@link #hasRoomForChangeBy} has let it run. It is then listed, whatever has come since
      */
     public synchronized void addChange(Origin origin, AuditWords words, String doubt, boolean hadRoom) {
-        if (hadRoom) {
-            changes.list(note(origin.credential(), origin.address(), words, doubt, 1));
-        } else {
-            changes.add(origin.credential(), origin.address(), words, doubt);
-        }
+        AuditNote note = note(origin.credential(), origin.address(), words, doubt, 1);
+        var _ = hadRoom ? changes.list(distinct(note)) : changes.add(note);
     }
 
     /** For what a caller says that it has done. That costs it nothing, and is kept until a trim. */
@@ -255,8 +283,13 @@ public final class AuditQueue {
             var _ = addRefusal(origin.credential(), origin.address(), words, refusal);
         } else {
             AuditWords brief = new AuditWords(words.action(), AuditNote.cut(words.target()));
-            statements.add(origin.credential(), origin.address(), brief, "");
+            var _ = statements.add(note(origin.credential(), origin.address(), brief, "", 1));
         }
+    }
+
+    /** For the same in a commit of somebody who is no administrator. If this says no, it has been counted. */
+    public synchronized boolean admitsStatementBy(String credential) {
+        return statements.admits(credential);
     }
 
     /** When {@link #take} will give something, or {@link Long#MAX_VALUE}. */
@@ -272,7 +305,15 @@ public final class AuditQueue {
             due = Math.min(due, line.moveTo(taken, clock.nowNanos()));
         }
         dueAtNanos = due;
+        long nowMillis = clock.wallMillis();
+        lastMillisByContent.values().removeIf(millis -> Math.abs(nowMillis - millis) > RECENT_MILLIS);
         return taken;
+    }
+
+    /** The lock manager takes an equal note for a repeat, so one that would be equal is dated a millisecond later. */
+    private AuditNote distinct(AuditNote note) {
+        return note.at(lastMillisByContent.merge(
+                note.at(0).fingerprint(), note.timeMillis(), (last, now) -> Math.max(last + 1, now)));
     }
 
     private AuditNote note(String credential, String address, AuditWords words, String refusal, long count) {

@@ -19,6 +19,7 @@ final class TableNames {
         names.put(TableRef.CATALOG, "(schema)");
         names.put(TableRef.TOMBSTONES, "(dropped names)");
         names.put(TableRef.AUDIT_TRAIL, "(audit trail)");
+        names.put(TableRef.RECEIPTS, "(audit receipts)");
         names.put(TableRef.SITE, "(site)");
         names.put(TableRef.COPIED, "(copied commits)");
         for (Table table : schema.tables()) {

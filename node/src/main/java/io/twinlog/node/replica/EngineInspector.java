@@ -10,7 +10,7 @@ import io.twinlog.protocol.Table;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.admission.HeapBudget;
 import io.twinlog.transactions.execute.LeaseRow;
-import io.twinlog.transactions.execute.LockingWorkspace;
+import io.twinlog.transactions.execute.NoteDelivery;
 import io.twinlog.transactions.execute.SchemaRepair;
 import io.twinlog.transactions.execute.ValueText;
 import io.twinlog.transactions.locks.ListedLock;
@@ -102,7 +102,7 @@ public final class EngineInspector {
         if (manager == null) {
             done.accept(false);
         } else {
-            manager.runOwn(LockingWorkspace.noting(notes), done);
+            manager.runOwn(new NoteDelivery(notes), done);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.node.sessions;
 
+import io.twinlog.node.activity.AuditEntry;
 import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.Command;
@@ -17,6 +18,7 @@ import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
 import io.twinlog.transactions.state.Author;
+import io.twinlog.transactions.state.ChangeNote;
 import io.twinlog.transactions.state.CredentialChanges;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.Writes;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says who makes a disk commit, and notes what it does to the schema or the credentials. */
@@ -53,7 +56,30 @@ final class Authors {
                             call.session,
                             AuditWords.of(call.encoded.decode(null).command()))));
         }
-        return new Author(caller.principal(), caller.isAdmin() ? ofCredentials(call, writes, memory) : List.of());
+        List<AuditNote> notes = caller.isAdmin() ? ofCredentials(call, writes, memory) : List.of();
+        ChangeNote change = run.changeNote();
+        return new Author(
+                caller.principal(),
+                change == null
+                        ? notes
+                        : Stream.concat(notes.stream(), ofChange(call.session, change))
+                                .toList());
+    }
+
+    private static Stream<AuditNote> ofChange(Session session, ChangeNote change) {
+        LoopLink caller = session.link();
+        AuditWords words = change.words();
+        if (!change.seal().isEmpty()
+                && caller.access().isSealedByANode(change.contentBy(caller.principal()), change.seal())) {
+            return Stream.of(note(session, change.address(), words));
+        }
+        String action = AuditEntry.STATED + words.action();
+        if (caller.isAdmin()) {
+            return Stream.of(note(session, new AuditWords(action, words.target())));
+        }
+        return session.worker.place.activity.audit.admitsStatementBy(caller.principal())
+                ? Stream.of(note(session, new AuditWords(action, AuditNote.cut(words.target()))))
+                : Stream.empty();
     }
 
     /** The store's own work writes a credential only when its time is up, and deletes a hold only for another. */
@@ -96,6 +122,10 @@ final class Authors {
         WorkerGroup place = call.session.worker.place;
         if (failure.code() == ErrorCode.FORBIDDEN && asksForWhatExists(command, place.schema())) {
             return;
+        } else if (failure.code() != ErrorCode.FORBIDDEN
+                && command instanceof Command.Site site
+                && SiteRequest.isOfALink(site.request())) {
+            return;
         }
         Origin origin = call.session.traffic.origin;
         AuditWords words = command == null ? AuditWords.TRANSACTION : wordsOfRefused(command);
@@ -125,11 +155,15 @@ final class Authors {
     }
 
     static AuditNote note(Session session, AuditWords words) {
+        return note(session, session.traffic.origin.address(), words);
+    }
+
+    private static AuditNote note(Session session, String address, AuditWords words) {
         return new AuditNote(
                 session.worker.place.clock.wallMillis(),
                 "",
                 session.link().principal(),
-                session.traffic.origin.address(),
+                address,
                 words.action(),
                 words.target(),
                 "",

@@ -18,7 +18,9 @@ public record Program(List<Step> steps) {
 
     /** Whether any step, on any branch, writes. */
     public boolean mayWrite() {
-        return allSteps().stream().anyMatch(step -> step instanceof Step.OnTable onTable && onTable.writes());
+        return allSteps().stream()
+                .anyMatch(step ->
+                        step instanceof Step.Note || (step instanceof Step.OnTable onTable && onTable.writes()));
     }
 
     private static void collect(List<Step> steps, List<Step> all) {

@@ -159,6 +159,9 @@ public sealed interface Step {
     /** Fails the transaction, with a string as the reason. */
     record Abort(Expression reason) implements Step {}
 
+    /** From version 7. Makes an entry of the audit trail part of the commit. Its bytes are in a format that only nodes and their tools know. */
+    record Note(Expression entry) implements Step {}
+
     /**
      * Fails the transaction with a conflict unless the steps since the last check returned what a caller saw earlier. It
      * drops their results, and what follows is like a new program: its steps and arguments are numbered from zero. It

@@ -63,6 +63,7 @@ public final class ProgramDecoder {
             case Tags.LOCK_TABLE_STEP -> new Step.LockTable(in.readString(), in.readBoolean());
             case Tags.IF_STEP -> new Step.If(condition(1), steps(depth + 1), steps(depth + 1));
             case Tags.ABORT_STEP -> new Step.Abort(expression(1));
+            case Tags.NOTE_STEP -> new Step.Note(expression(1));
             case Tags.CHECK_STEP -> new Step.Check(in.readVarInt());
             default -> throw new MalformedException("no step has the tag " + tag);
         };

@@ -89,6 +89,9 @@ public final class ProgramEncoder {
             condition(branch.condition(), 1);
             steps(branch.then(), depth + 1);
             steps(branch.otherwise(), depth + 1);
+        } else if (step instanceof Step.Note note) {
+            out.writeByte(Tags.NOTE_STEP);
+            expression(note.entry(), 1);
         } else if (step instanceof Step.Check check) {
             hasNoShape = true;
             out.writeByte(Tags.CHECK_STEP);

@@ -47,6 +47,7 @@ final class Tags {
     static final int SELECTIVE_COUNT_STEP = 10;
     static final int CHOSEN_COLUMNS_STEP = 11;
     static final int DELETE_STARTS_WITH_STEP = 12;
+    static final int NOTE_STEP = 13;
 
     static final int LITERAL = 1;
     static final int ARGUMENT = 2;

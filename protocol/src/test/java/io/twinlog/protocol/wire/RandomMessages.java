@@ -197,7 +197,10 @@ final class RandomMessages {
                         text(), maybe(this::text), map(), map(), map(), map(), count(), flag(), selection(), null);
             case 1 -> new Step.DeletePrefix(text(), map(), flag(), startsWith());
             case 2 -> new Step.LockTable(text(), flag());
-            case 3 -> flag() ? new Step.Abort(expression(2)) : new Step.Check(count());
+            case 3 ->
+                flag()
+                        ? (flag() ? new Step.Abort(expression(2)) : new Step.Note(expression(2)))
+                        : new Step.Check(count());
             case 6 -> new Step.If(condition(3), some(() -> step(depth - 1)), some(() -> step(depth - 1)));
             default ->
                 new Step.Row(

@@ -68,13 +68,20 @@ public final class AuditActions implements AdminHandler {
         this.kept = kept;
         kept.orders().forEach(order -> {
             node.activity().audit.addAction(order);
-            forgetOnceDelivered(order);
+            node.auditCourier().whenDelivered(() -> kept.forget(order));
         });
-        node.activity().audit.keepRefusalsWith(refusal -> {
-            CompletableFuture<?> stored = kept.keep(refusal);
-            loop.execute(() -> forgetOnceDelivered(refusal));
-            return stored;
-        });
+        node.activity().audit.keepRefusalsWith(this::secure);
+    }
+
+    /** Completes once the note is in this node's folder or in the trail, or after a second. A replica has only the trail. */
+    private CompletableFuture<?> secure(AuditNote note) {
+        CompletableFuture<Boolean> safe = new CompletableFuture<>();
+        var _ = kept.keep(note).thenApply(isStored -> isStored && safe.complete(true));
+        loop.execute(() -> node.auditCourier().whenDelivered(() -> {
+            kept.forget(note);
+            safe.complete(true);
+        }));
+        return safe.completeOnTimeout(false, OrderFile.PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -120,10 +127,6 @@ public final class AuditActions implements AdminHandler {
         return node.activity()
                 .audit
                 .addAction(connection.principal(), connection.origin().address(), words, failure);
-    }
-
-    private void forgetOnceDelivered(AuditNote order) {
-        node.auditCourier().whenDelivered(() -> kept.forget(order));
     }
 
     private CompletableFuture<Noted> note(ClientConnection connection, Input wish) {
@@ -206,9 +209,7 @@ public final class AuditActions implements AdminHandler {
         }
 
         void note(String failure) {
-            AuditNote note = addAction(this, words, failure);
-            stored = kept.keep(note);
-            forgetOnceDelivered(note);
+            stored = secure(addAction(this, words, failure));
         }
 
         @Override

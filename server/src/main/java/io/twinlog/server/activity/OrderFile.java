@@ -1,5 +1,6 @@
 package io.twinlog.server.activity;
 
+import io.twinlog.node.activity.AuditQueue;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
 import io.twinlog.protocol.MalformedException;
@@ -31,11 +32,11 @@ public final class OrderFile implements AutoCloseable {
     private static final int MOST_REFUSALS = 900;
 
     /** No answer waits longer for a disk that hangs. */
-    private static final long PATIENCE_MILLIS = 1000;
+    static final long PATIENCE_MILLIS = 1000;
 
     private final @Nullable Path file;
     private final List<AuditNote> orders = new ArrayList<>();
-    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
+    private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(false);
     private boolean isWriteQueued;
     private boolean isClosed;
 
@@ -55,16 +56,20 @@ public final class OrderFile implements AutoCloseable {
         return List.copyOf(orders);
     }
 
-    /** Completes once it is on disk, or that has failed or taken too long. */
-    synchronized CompletableFuture<?> keep(AuditNote order) {
-        boolean isRefusal = !order.refusal().isEmpty();
+    /** Says whether it is on disk. It says no if that takes too long. */
+    synchronized CompletableFuture<Boolean> keep(AuditNote order) {
         long alike = orders.stream()
-                .filter(kept -> kept.refusal().isEmpty() != isRefusal)
+                .filter(kept -> isRefusal(kept) == isRefusal(order))
                 .count();
-        if (alike < (isRefusal ? MOST_REFUSALS : MOST_ORDERS)) {
-            orders.add(order);
+        if (isClosed || alike >= (isRefusal(order) ? MOST_REFUSALS : MOST_ORDERS)) {
+            return CompletableFuture.completedFuture(false);
         }
+        orders.add(order);
         return store();
+    }
+
+    private static boolean isRefusal(AuditNote note) {
+        return !note.refusal().isEmpty() || note.action().equals(AuditQueue.MORE_REFUSALS);
     }
 
     synchronized void forget(AuditNote order) {
@@ -73,14 +78,14 @@ public final class OrderFile implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<?> store() {
+    private CompletableFuture<Boolean> store() {
         Path target = file;
         if (target != null && !isWriteQueued && !isClosed) {
             isWriteQueued = true;
-            lastWrite = lastWrite.thenRunAsync(
-                    () -> write(target), Thread.ofPlatform().name("orders").daemon()::start);
+            lastWrite = lastWrite.thenApplyAsync(
+                    _ -> write(target), Thread.ofPlatform().name("orders").daemon()::start);
         }
-        return lastWrite.thenApply(_ -> true).completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        return lastWrite.copy().completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private synchronized List<AuditNote> takeForWrite() {
@@ -88,7 +93,7 @@ public final class OrderFile implements AutoCloseable {
         return orders();
     }
 
-    private void write(Path target) {
+    private boolean write(Path target) {
         List<AuditNote> all = takeForWrite();
         try {
             if (all.isEmpty()) {
@@ -101,8 +106,10 @@ public final class OrderFile implements AutoCloseable {
                 Folders.sync(draft);
                 Folders.rename(draft, target);
             }
+            return true;
         } catch (IOException refused) {
             LOG.warn("Cannot keep this node's orders in {}: {}", target, refused.toString());
+            return false;
         }
     }
 

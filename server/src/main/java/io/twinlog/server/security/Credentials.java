@@ -31,7 +31,7 @@ public final class Credentials implements Authenticator {
     private final Map<String, Version> withheld = new HashMap<>();
 
     private final Map<Credential, Caps> capsInUse = new HashMap<>();
-    private List<String> rootHashes = List.of();
+    private volatile List<String> rootHashes = List.of();
     private List<Credential> stored = List.of();
     private Map<String, Credential> byHash = Map.of();
     /** Why a good token may be missing, or empty. */
@@ -67,7 +67,7 @@ public final class Credentials implements Authenticator {
                     Delegation.hashIn(token).isEmpty() ? credential.rights() : delegatedRights(token, credential),
                     capsInUse.computeIfAbsent(
                             withoutToken(credential), _ -> credential.rights().newCaps()),
-                    this::forget);
+                    this);
             revocations.put(access, onRevoked);
             return access;
         }
@@ -98,6 +98,15 @@ public final class Credentials implements Authenticator {
                 : Optional.empty();
     }
 
+    /** It is never empty, and must not reach a caller. */
+    public String seal(byte[] content) {
+        return "node " + NodeSeal.of(content, rootHashes);
+    }
+
+    boolean isSealed(byte[] content, String seal) {
+        return NodeSeal.isIn(seal, content, rootHashes);
+    }
+
     @Override
     public boolean isUnsureOf(String token) {
         if (token.isEmpty() || isRecent.getAsBoolean()) {
@@ -118,7 +127,7 @@ public final class Credentials implements Authenticator {
         return new Credential(credential.name(), "", credential.rights());
     }
 
-    private synchronized void forget(GrantedAccess access) {
+    synchronized void forget(GrantedAccess access) {
         revocations.remove(access);
     }
 

@@ -15,7 +15,6 @@ import io.twinlog.protocol.program.Step;
 import io.twinlog.server.security.Rights.Level;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Holds a connection to its credential's rights. A program is judged by all its steps, on every branch. */
 final class GrantedAccess implements Access {
@@ -23,15 +22,15 @@ final class GrantedAccess implements Access {
     private final Rights rights;
     private final Caps caps;
     private final boolean runsCluster;
-    private final Consumer<GrantedAccess> onClose;
+    private final Credentials issuer;
 
     /** @param rights the credential's own, unless a node acts for it */
-    GrantedAccess(Credential credential, Rights rights, Caps caps, Consumer<GrantedAccess> onClose) {
+    GrantedAccess(Credential credential, Rights rights, Caps caps, Credentials issuer) {
         this.rights = rights;
         this.credential = credential;
         this.runsCluster = rights.runsCluster();
         this.caps = caps;
-        this.onClose = onClose;
+        this.issuer = issuer;
     }
 
     Credential credential() {
@@ -78,6 +77,11 @@ final class GrantedAccess implements Access {
         return rights.writesAnyTable();
     }
 
+    @Override
+    public boolean isSealedByANode(byte[] content, String seal) {
+        return issuer.isSealed(content, seal);
+    }
+
     /** The node itself sees to it that a lease is used only by the name that it was granted to. */
     @Override
     public void check(Command command) {
@@ -99,12 +103,7 @@ final class GrantedAccess implements Access {
             case Command.Admin admin when admin.action().startsWith("backup-") -> requireBackup();
             case Command.Admin admin when admin.action().equals(Mandate.QUESTION) -> {}
             case Command.Admin admin when OwnActivity.REPORTS.contains(admin.action()) -> {}
-            case Command.Admin admin
-            when admin.action().equals(OwnActivity.NOTE) -> {
-                if (!rights.writesAnyTable()) {
-                    throw forbidden("write on any table, which a note for the audit trail needs");
-                }
-            }
+            case Command.Admin admin when admin.action().equals(OwnActivity.NOTE) -> requireRightToNote();
             case Command.Admin admin
             when admin.action().startsWith(Mandate.ACTION_PREFIX) -> {
                 if (rights.mandate().isEmpty()) {
@@ -136,7 +135,15 @@ final class GrantedAccess implements Access {
             if (step instanceof Step.OnTable onTable
                     && !(isOnOwnKeyedRequest(onTable) && (!onTable.writes() || ++records == 1))) {
                 require(needsWrite(onTable) ? Level.WRITE : Level.READ, onTable.table());
+            } else if (step instanceof Step.Note) {
+                requireRightToNote();
             }
+        }
+    }
+
+    private void requireRightToNote() {
+        if (!rights.writesAnyTable()) {
+            throw forbidden("write on any table, which a note for the audit trail needs");
         }
     }
 
@@ -196,6 +203,6 @@ final class GrantedAccess implements Access {
 
     @Override
     public void close() {
-        onClose.accept(this);
+        issuer.forget(this);
     }
 }

@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delegation null if the client has the caller's own rights. Otherwise it has more, and the operation must keep to the mandate
  */
-public record Invocation(Twinlog db, @Nullable Delegation delegation, Input arguments) {}
+public record Invocation(Twinlog db, @Nullable Delegation delegation, Input arguments, CommitNote note) {}

@@ -1,5 +1,6 @@
 package io.twinlog.server.services;
 
+import io.twinlog.client.Twinlog;
 import io.twinlog.node.activity.AuditQueue.Refusal;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Outcome;
@@ -8,8 +9,10 @@ import io.twinlog.server.json.Problem;
 import io.twinlog.server.security.Delegation;
 import io.twinlog.server.security.Mandate;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that a {@link Service} does. Its arguments are a JSON object, which over HTTP has the variables of the path, the parameters
@@ -44,40 +47,51 @@ public record Operation<T>(
 
     /** Takes entries for the audit trail. It does not fail. */
     interface Trail {
-        /** @param doubt empty if it is known to have been made */
+        ChangeNote forCommit(AuditWords words);
+
+        /**
+         * For a change whose commit has no note.
+         *
+         * @param doubt empty if it is known to have been made
+         */
         void noteChange(AuditWords words, String doubt);
 
         /** For what cost no commit, and so must be rationed. It waits until the entry would outlast the process. */
         void noteRefusal(Refusal kind, AuditWords words, String why);
     }
 
-    T run(Invocation call, Trail trail) {
-        AuditWords words = new AuditWords(name, target.apply(call.arguments()));
+    T run(Twinlog db, @Nullable Delegation delegation, Input arguments, Trail trail) {
+        AuditWords words = new AuditWords(name, target.apply(arguments));
+        Invocation call = new Invocation(db, delegation, arguments, new CommitNote(db, () -> trail.forCommit(words)));
         T result;
         try {
             result = run(call);
         } catch (RuntimeException failure) {
-            Problem.of(failure).ifPresent(problem -> note(problem, call.delegation() != null, words, trail));
+            Problem.of(failure).ifPresent(problem -> note(problem, call, words, trail));
             throw failure;
         }
         if (result instanceof MayMiss answer && !answer.whyMissed().isEmpty()) {
             trail.noteRefusal(kindOfFailure(), words, answer.whyMissed());
-        } else if (effect != Effect.READS) {
+        } else if (lacksItsNote(call)) {
             trail.noteChange(words, "");
         }
         return result;
     }
 
     /** The store itself notes a missing right on a table. Under a mandate, any lasting error may be how another tenant's user is hidden. */
-    private void note(Problem problem, boolean hasMandate, AuditWords words, Trail trail) {
+    private void note(Problem problem, Invocation call, AuditWords words, Trail trail) {
         String why = problem.code().label() + ": " + problem.message();
         if (problem.code().outcome() == Outcome.UNKNOWN) {
-            if (effect != Effect.READS) {
+            if (lacksItsNote(call)) {
                 trail.noteChange(words, why);
             }
-        } else if (hasMandate && !problem.code().retryable()) {
+        } else if (call.delegation() != null && !problem.code().retryable()) {
             trail.noteRefusal(problem.code() == ErrorCode.FORBIDDEN ? Refusal.DENIED : kindOfFailure(), words, why);
         }
+    }
+
+    private boolean lacksItsNote(Invocation call) {
+        return effect != Effect.READS && !call.note().isAttached();
     }
 
     Refusal kindOfFailure() {

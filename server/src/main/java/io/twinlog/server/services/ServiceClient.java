@@ -8,6 +8,7 @@ import io.twinlog.server.json.Json;
 import io.twinlog.server.json.Records;
 import io.twinlog.server.security.Mandate;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import java.util.Map;
 
 /** Performs operations for a command. They run in its own process, unless its credential has a {@link Mandate}. */
@@ -32,10 +33,15 @@ public final class ServiceClient {
         String json = Json.text(Records.json(arguments));
         return hasMandate
                 ? Records.read(db.withTimeout(Services.PATIENCE).admin(operation.action(), json), operation.answer())
-                : operation.run(new Invocation(db, null, Json.parse(json)), new StatedTrail());
+                : operation.run(db, null, Json.parse(json), new StatedTrail());
     }
 
     private final class StatedTrail implements Operation.Trail {
+        @Override
+        public ChangeNote forCommit(AuditWords words) {
+            return ChangeNote.stated(words);
+        }
+
         @Override
         public void noteChange(AuditWords words, String doubt) {
             note(words, doubt);

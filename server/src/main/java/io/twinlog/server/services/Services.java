@@ -14,6 +14,7 @@ import io.twinlog.server.security.Credentials;
 import io.twinlog.server.security.Delegation;
 import io.twinlog.transactions.locks.Origin;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -64,8 +65,7 @@ public final class Services implements AutoCloseable {
         long askedNanos = System.nanoTime();
         Operation.Trail trail = trailOf(new Origin(caller.principal(), "", 0), caller.isAdmin(), false);
         return turns.run(
-                caller.principal(),
-                () -> answer(operation, new Invocation(timed(client, askedNanos), null, arguments), trail));
+                caller.principal(), () -> textOf(operation.run(timed(client, askedNanos), null, arguments, trail)));
     }
 
     CompletableFuture<String> performFor(Access caller, Origin origin, Operation<?> operation, String arguments) {
@@ -92,14 +92,19 @@ public final class Services implements AutoCloseable {
             }
             Input given = Json.parse(arguments);
             return delegates.using(
-                    delegation,
-                    db -> answer(operation, new Invocation(timed(db, askedNanos), delegation, given), trail));
+                    delegation, db -> textOf(operation.run(timed(db, askedNanos), delegation, given, trail)));
         });
     }
 
     /** @param hasRoom whether room was found for a change before it ran */
     private Operation.Trail trailOf(Origin caller, boolean isAdmin, boolean hasRoom) {
         return new Operation.Trail() {
+            @Override
+            public ChangeNote forCommit(AuditWords words) {
+                byte[] content = new ChangeNote(words, caller.address(), "").contentBy(caller.credential());
+                return new ChangeNote(words, caller.address(), credentials.seal(content));
+            }
+
             @Override
             public void noteChange(AuditWords words, String doubt) {
                 if (isAdmin) {
@@ -121,8 +126,8 @@ public final class Services implements AutoCloseable {
         return client.withTimeout(CALL_TIMEOUT).onlyWhile(() -> System.nanoTime() - askedNanos < LAST_WRITE.toNanos());
     }
 
-    private static String answer(Operation<?> operation, Invocation call, Operation.Trail trail) {
-        return Json.text(Records.json(operation.run(call, trail)));
+    private static String textOf(Object answer) {
+        return Json.text(Records.json(answer));
     }
 
     @Override

@@ -155,6 +155,7 @@ final class Compiler {
             case Step.If branch ->
                 new Action.Branch(check(branch.condition()), actions(branch.then()), actions(branch.otherwise()));
             case Step.Check _ -> throw bad(number, "a check cannot be in a branch");
+            case Step.Note note -> new NoteAction(operand(note.entry()));
             case Step.Abort abort -> {
                 Operand reason = operand(abort.reason());
                 yield (frame, _, _) -> {

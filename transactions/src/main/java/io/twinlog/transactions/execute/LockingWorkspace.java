@@ -19,6 +19,7 @@ import io.twinlog.transactions.locks.LockOwner;
 import io.twinlog.transactions.locks.LockTable;
 import io.twinlog.transactions.locks.Span;
 import io.twinlog.transactions.state.AuditNote;
+import io.twinlog.transactions.state.ChangeNote;
 import io.twinlog.transactions.state.MemoryState;
 import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.TableRef;
@@ -86,6 +87,7 @@ public final class LockingWorkspace extends WritingWorkspace {
     private @Nullable ChainView chain;
     private boolean usesMemory;
     private List<AuditNote> notes = List.of();
+    private @Nullable ChangeNote changeNote;
     /** The lease that this run last found open, and has locked, and whose it is. */
     private long openLease;
 
@@ -252,6 +254,7 @@ public final class LockingWorkspace extends WritingWorkspace {
         growthByTable.putAll(earlierGrowthByTable);
         schemaChange = null;
         notes = List.of();
+        changeNote = null;
         undoOfRun.trimToSize();
     }
 
@@ -467,9 +470,16 @@ public final class LockingWorkspace extends WritingWorkspace {
         return schemaChange;
     }
 
-    /** Commits nothing but notes for the audit trail. */
-    public static Operation noting(List<AuditNote> notes) {
-        return (workspace, _) -> workspace.withLocks().note(notes);
+    void noteChange(ChangeNote note) {
+        if (changeNote != null) {
+            throw ErrorCode.BAD_REQUEST.failure("a transaction has only one note");
+        }
+        changeNote = note;
+        writeBytes += note.encode().length;
+    }
+
+    public @Nullable ChangeNote changeNote() {
+        return changeNote;
     }
 
     void note(List<AuditNote> all) {
@@ -491,7 +501,7 @@ public final class LockingWorkspace extends WritingWorkspace {
                 return true;
             }
         }
-        return schemaChange != null || !notes.isEmpty();
+        return schemaChange != null || !notes.isEmpty() || changeNote != null;
     }
 
     /** Makes the private writes in another workspace, for a transaction that does not commit on disk. */

@@ -29,6 +29,7 @@ final class ProgramWeight {
                         case Step.If branch ->
                             of(branch.condition()) + ofSteps(branch.then()) + ofSteps(branch.otherwise());
                         case Step.Abort abort -> of(abort.reason());
+                        case Step.Note note -> of(note.entry());
                     };
         }
         return bytes;

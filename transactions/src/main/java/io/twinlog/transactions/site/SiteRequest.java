@@ -167,6 +167,11 @@ public sealed interface SiteRequest {
         return encoded.length > 0 && encoded[0] == TRIM_TRAIL;
     }
 
+    /** A link's step is no order. It fails whenever an order comes first, as at any switch. */
+    static boolean isOfALink(byte[] encoded) {
+        return encoded.length > 0 && encoded[0] == FOLLOW;
+    }
+
     default boolean needsLevel8() {
         return this instanceof ReadLost || this instanceof TrimTrail;
     }

@@ -2,6 +2,7 @@ package io.twinlog.transactions.state;
 
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ByteSource;
+import java.util.UUID;
 
 /**
  * An administrative action, or a refusal.
@@ -35,6 +36,17 @@ public record AuditNote(
 
     public AuditNote seenBy(String seat) {
         return new AuditNote(timeMillis, seat, credential, address, action, target, refusal, count);
+    }
+
+    public AuditNote at(long otherMillis) {
+        return new AuditNote(otherMillis, node, credential, address, action, target, refusal, count);
+    }
+
+    public long fingerprint() {
+        ByteSink bytes = new ByteSink();
+        write(bytes);
+        UUID hash = UUID.nameUUIDFromBytes(bytes.toByteArray());
+        return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
     }
 
     public static String cut(String text) {

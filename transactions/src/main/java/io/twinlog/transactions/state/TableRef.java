@@ -36,6 +36,9 @@ public record TableRef(int id, boolean onDisk) {
     /** Its one row lists the {@link CommitSummary summaries} of the primary's commits that a standby's last commit repeats. */
     public static final TableRef COPIED = new TableRef(6, true);
 
+    /** For each node, the fingerprints of the last notes that it has brought to the {@link AuditTrail}. */
+    public static final TableRef RECEIPTS = new TableRef(7, true);
+
     public static TableRef of(Table table) {
         return new TableRef(table.id(), table.definition().storage() == Storage.DISK);
     }

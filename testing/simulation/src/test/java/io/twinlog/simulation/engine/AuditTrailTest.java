@@ -1,5 +1,6 @@
 package io.twinlog.simulation.engine;
 
+import static io.twinlog.client.Columns.with;
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,12 +21,14 @@ import io.twinlog.standby.Site;
 import io.twinlog.transactions.locks.Origin;
 import io.twinlog.transactions.state.AuditNote;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AuditTrailTest extends EngineScenario {
@@ -145,7 +148,8 @@ class AuditTrailTest extends EngineScenario {
 
         List<AuditEntry> trail = trail();
         assertThat(trail).map(AuditEntry::credential).contains("ada", "eve");
-        assertThat(trail).hasSize(2 + 2 + AuditQueue.RATION_OF_REFUSALS + 1);
+        int doublings = 16;
+        assertThat(trail).hasSize(2 + 2 + AuditQueue.RATION_OF_REFUSALS + doublings + 1);
         assertThat(trail.stream().mapToLong(AuditEntry::count).sum()).isEqualTo(2 + 2 + 100_000);
     }
 
@@ -253,11 +257,9 @@ class AuditTrailTest extends EngineScenario {
                 .containsExactly("create table", "commit");
     }
 
-    @Test
-    @KnownBug(journal = "a-note-ends-with-its-node", failsWith = "the count of refusals")
-    void theCountOfAFloodOutlastsItsNode() {
+    private long countedOfAFloodWhoseNodeEnds(int refusals) {
         SimulatedNode witness = follower();
-        for (int number = 0; number <= AuditQueue.RATION_OF_REFUSALS; number++) {
+        for (int number = 0; number < refusals; number++) {
             var _ = queueOf(witness).addRefusal("eve", "10.0.0.7:1", new AuditWords("drop table", DISK), "no right");
         }
         cluster.runFor(SECOND);
@@ -265,8 +267,98 @@ class AuditTrailTest extends EngineScenario {
         witness.start();
         cluster.awaitReady(cluster.nodes());
         cluster.runFor(61 * SECOND);
+        return trail().stream()
+                .filter(entry -> entry.credential().equals("eve"))
+                .mapToLong(AuditEntry::count)
+                .sum();
+    }
 
-        assertThat(trail()).as("the count of refusals").map(AuditEntry::action).contains("more refusals");
+    @Test
+    void halfTheCountOfAFloodOutlastsItsNode() {
+        assertThat(countedOfAFloodWhoseNodeEnds(1050)).isBetween(525L, 1050L);
+    }
+
+    @Test
+    @KnownBug(journal = "a-note-ends-with-its-node", failsWith = "the count of refusals")
+    void theCountOfAFloodOutlastsItsNode() {
+        assertThat(countedOfAFloodWhoseNodeEnds(1050))
+                .as("the count of refusals")
+                .isEqualTo(1050);
+    }
+
+    private List<AuditEntry> orders() {
+        return trail().stream()
+                .filter(entry -> entry.action().equals(ORDER.action()))
+                .toList();
+    }
+
+    @Test
+    void aNoteIsRecordedOnceWheneverTheLockManagerEnds() {
+        int rounds = 12;
+        for (int round = 0; round < rounds; round++) {
+            SimulatedNode old = manager();
+            queueOf(follower()).addAction("ada" + round, "", ORDER, "");
+            hangFlushes(round * SECOND / 50);
+            cluster.runFor(SECOND / 5);
+            old.kill();
+            hangFlushes(0);
+            cluster.awaitLeader();
+            old.start();
+            cluster.awaitReady(cluster.nodes());
+        }
+
+        assertThat(orders()).map(AuditEntry::credential).hasSize(rounds).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void orIfItsNodeFindsItInItsFolderAfterAReset() {
+        SimulatedNode witness = follower();
+        List<AuditNote> alike = Stream.generate(() -> queueOf(witness).addAction("ada", "", ORDER, ""))
+                .limit(3)
+                .toList();
+        cluster.runFor(SECOND);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.awaitReady(cluster.nodes());
+
+        alike.forEach(queueOf(witness)::addAction);
+        queueOf(witness).addAction("ada", "", ORDER, "");
+
+        assertThat(orders()).hasSize(alike.size() + 1);
+    }
+
+    @Test
+    void aChangesNoteIsInItsCommitOrNowhere() {
+        Version version = await(db.transactAsync(tx -> {
+                    tx.note(ChangeNote.stated(new AuditWords("add user", "ada")).encode());
+                    tx.add(DISK, with("id", "ada"), "count", 1);
+                    return CompletableFuture.completedFuture(true);
+                }))
+                .version();
+        assertFails(
+                db.transactAsync(tx -> {
+                    tx.note(ChangeNote.stated(new AuditWords("add user", "again"))
+                            .encode());
+                    tx.insert(DISK, with("id", "ada").and("count", 1));
+                    return CompletableFuture.completedFuture(true);
+                }),
+                ErrorCode.ROW_EXISTS);
+
+        assertThat(trail())
+                .filteredOn(entry -> !entry.action().equals("create table"))
+                .allMatch(entry -> entry.version().equals(version.toString()))
+                .map(AuditTrailTest::describe)
+                .containsExactly("client: add user ada", "commit [\"ada\"]");
+    }
+
+    @Test
+    void aMalformedNoteIsRefused() {
+        assertFails(
+                db.transactAsync(tx -> {
+                    tx.note(new byte[] {9, 1});
+                    return CompletableFuture.completedFuture(true);
+                }),
+                ErrorCode.BAD_REQUEST);
     }
 
     @Test
@@ -293,8 +385,12 @@ class AuditTrailTest extends EngineScenario {
         Version through = Version.parse(read(manager(), 0, true, 1000).getLast().version());
         queueOf(manager()).addAction("ada", "", ORDER, "");
         cluster.runFor(SECOND);
+        Version ordered = manager().node().disk().changeLog().head().version();
         assertThatThrownBy(() -> await(new Site(db).trimTrail(new Version(through.epoch() + 1, 1))))
                 .hasMessageContaining("has not reached");
+        cluster.await(
+                "the refusal is committed",
+                () -> manager().node().disk().changeLog().head().version().compareTo(ordered) > 0);
 
         assertThat(await(new Site(db).trimTrail(through))).isEqualTo(through);
         cluster.runFor(SECOND);

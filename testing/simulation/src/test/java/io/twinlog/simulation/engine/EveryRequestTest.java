@@ -29,6 +29,8 @@ import io.twinlog.protocol.wire.FrameWriter;
 import io.twinlog.protocol.wire.Wire;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.transactions.site.SiteRequest;
+import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.ChangeNote;
 import io.twinlog.transactions.state.DiskKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,6 +184,9 @@ class EveryRequestTest extends EngineScenario {
         program(nCopies(STEPS, new Step.If(new Condition.Any(nCopies(15, differs(NULL))), List.of(), List.of())));
         program(nCopies(1000, new Step.Abort(value("r".repeat(Limits.REASON_LENGTH)))))
                 .gets("rrrr");
+        byte[] note =
+                ChangeNote.stated(new AuditWords("add user", "u".repeat(200))).encode();
+        program(nCopies(1000, new Step.Note(value(Value.of(note))))).gets("only one note");
         program(nCopies(STEPS, new Step.Check(0))).gets("has changed");
     }
 

@@ -68,7 +68,7 @@ final class Model {
                 case Step.Count count -> scan(number, count.scan(), true);
                 case Step.DeletePrefix delete -> deletePrefix(number, delete);
                 case Step.LockTable _ -> {}
-                case Step.Check _ -> throw new IllegalArgumentException("no random program has a check");
+                case Step.Check _, Step.Note _ -> throw new IllegalArgumentException("no random program has " + step);
                 case Step.Abort _ -> throw ErrorCode.ABORTED.failure("");
                 case Step.If branch -> {
                     boolean holds = holds(branch.condition());

@@ -1,6 +1,7 @@
 package io.twinlog.simulation.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.TableBuilder;
@@ -15,8 +16,11 @@ import io.twinlog.simulation.SimulatedClient;
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.SimulatedNode;
 import io.twinlog.simulation.world.Time;
+import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
+import io.twinlog.transactions.site.SiteRequest;
 import io.twinlog.transactions.state.AuditWords;
+import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +65,18 @@ class StandbysTrailTest extends SiteScenario {
         return pair.at(site)
                 .tables()
                 .createAsync(Pair.definition(TableBuilder.diskTable(table)).build());
+    }
+
+    @Test
+    void aLinksStepThatLostToAnOrderIsNoRefusal() {
+        pair.follow();
+        SiteRecord overtaken = pair.await(new Site(pair.at(west)).look()).record();
+
+        CompletableFuture<?> step = pair.at(west).askSiteAsync(new SiteRequest.Follow(overtaken).encode(), true);
+
+        assertThatThrownBy(() -> pair.await(step)).hasMessageContaining("has changed since the link read it");
+        assertThat(entriesAfter(west, Version.ZERO, 1000))
+                .allMatch(entry -> entry.refusal().isEmpty());
     }
 
     /** A commit that is unsettled in the old disks gets another version there, and is not lost. */
