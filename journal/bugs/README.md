@@ -326,6 +326,7 @@ A bug that touches several parts stands under one of them.
 | [A transaction's own range locks deposed the lock manager](own-range-locks-depose-the-lock-manager.md) | Fixed |
 | [After a reset, a crowd's short calls ended with unknown outcomes](short-calls-are-shed-only-in-their-turn.md) | Fixed |
 | [An embedded node's warm-up ran on after `kill()`](a-killed-nodes-warm-up-runs-on.md) | Fixed |
+| [A killed node's client lost its reads](a-killed-nodes-client-loses-its-reads.md) | Fixed |
 | [An overload of cold reads falls short of their peak](cold-reads-fall-short-of-their-peak.md) | Fixed |
 | [Calls stayed slow for seconds after an overload](a-backlog-outlasts-its-overload.md) | Partly fixed |
 | [Calls that were sent again stalled under a cap on their rate](resent-calls-stall-under-a-rate.md) | Fixed |

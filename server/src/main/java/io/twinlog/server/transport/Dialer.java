@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class Dialer implements AutoCloseable {
             EventLoop thread,
             Function<Channel, ChannelHandler> handler,
             Consumer<Result> done) {
-        resolvers.execute(() -> {
+        Runnable work = () -> {
             Address address;
             InetSocketAddress resolved;
             try {
@@ -88,7 +89,12 @@ final class Dialer implements AutoCloseable {
                 }
                 done.accept(resultOf(attempt));
             });
-        });
+        };
+        try {
+            resolvers.execute(work);
+        } catch (RejectedExecutionException closed) {
+            Thread.startVirtualThread(() -> done.accept(Result.NO_ANSWER));
+        }
     }
 
     private Bootstrap bootstrap(Address address, EventLoop thread, Function<Channel, ChannelHandler> handler) {
