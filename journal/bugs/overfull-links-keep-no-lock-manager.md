@@ -93,6 +93,13 @@ The simulator's links still drop nothing, so the first measures the queue that a
   | Before the last change to the line for the disk log, one run | Passed. A log stood for up to 3.7 s, and 237 commits a second passed |
   | Final, three runs | **Failed.** In one, three calls missed their 30 s, and a log stood for up to 2 s. In two the lead was lost as the links were narrowed, and nothing committed for 3.6 and 4.6 s |
 
-- **A load that fills all links at once can cost elections.** The windows shrink only after the first slow commit, and by then the queue is full. In both of those runs the leader gave up its majority 0.9 s after the narrowing. The two runs before the fixes kept their lead, and so few do not show whether the fixes have a part in that. `NarrowLinksTest.aLoadThatFillsAllLinksAtOnceCausesNoElection` is expected to fail.
+  Five later pairs of runs set 44490582's parent beside d9e6911e, on the same eight cores at a load of 63 to 151. Each was stopped 80 or 110 s after its start. **That commit did not make it worse.**
+
+  | code | result | longest stand of a log, s | runs that lost the lead while narrow |
+  | --- | --- | --- | --- |
+  | Before | None had ended | 18, 16, 16, 13, 14 | 1 |
+  | After | Two passed, one failed with 282 late calls, and two had not ended | 3.0, 1.4, 2.7, 2.8, 1.0 | 0 |
+
+- **A load that fills all links at once can cost elections.** The windows shrink only after the first slow commit, and by then the queue is full. In both of those runs the leader gave up its majority 0.9 s after the narrowing. `NarrowLinksTest.aLoadThatFillsAllLinksAtOnceCausesNoElection` is expected to fail.
 - **The first stall of all links that lasts over 0.6 s ends the registration.** For that long it cannot be told from a cut between the lock manager and the other nodes, in which its clients must be sent away soon.
   `FalteringZoneTest.soItDoesWhenTheyStallForLongerThanALeaderMayBeSilent` is expected to fail.

@@ -35,4 +35,6 @@ Deletes now have 512 rows, listings go first among the long reads, and the store
 On crowded cores the script's last row went 0.36 s late, against 2.5 s, in one run each. A fifth to a quarter of the writes were refused in both.
 
 **Many credentials** did not outrun the sweep in the simulator. A hundred of them each kept a commit of 1,000 rows on its way, with flushes of 100 ms. After 300,000 rows in 4.3 s, 2,000 were left, and went within 0.3 s.
-Giving the sweep as many shares as all credentials together left 1,000, and was not kept. A count that ran during the flood had suggested a backlog, but its pages followed the new rows. Nodes that are short of CPU were not tried.
+Giving the sweep as many shares as all credentials together left 1,000, and was not kept. A count that ran during the flood had suggested a backlog, but its pages followed the new rows.
+
+**What is left.** A lock manager whose writers keep it fully busy falls behind with the deletes. In the simulator the stored keys grew to 76,000 in 34 s. `ExpiryTest.andOnNodesThatAreShortOfCpu` is expected to fail.

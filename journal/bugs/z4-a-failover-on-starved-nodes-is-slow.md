@@ -25,6 +25,7 @@ Leases also ended [on nodes with three cores of their own](../the-users-case.md#
 Its 5,000 handshakes took 12 s, but `LeaseKeeper` gave a lease only its TTL and a grace of 1 to 4 s. So 260 leases ended whose holders were waiting to be let in. When an heir took over, none did.
 
 **Fix.** The lock manager knows which clients its predecessor had. While those are still arriving, from half a second after it took over, a lease that it has inherited and not heard of lasts until 2 s after the latest. It ends 30 s late at most.
+A first renewal that comes over half a TTL after the takeover counts as such an arrival too. Without that the fix passed in the simulator and failed on real nodes, where the successor had kept the clients' attaches and granted them all at once.
 The first idea was to ask `HandshakeQueue` for its backlog. But anybody can fill that without a credential, and a crowd also waits in the kernel, in proxies and in its own processes.
 
 **Cost.** After a failover at which some client is slow to return, a dead holder's lease can end up to 2 s after that return.

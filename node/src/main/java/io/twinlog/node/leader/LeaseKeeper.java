@@ -69,6 +69,9 @@ final class LeaseKeeper {
     private final long startNanos;
     private long lastTickNanos;
 
+    /** When the first renewal of an inherited lease last came late. A client that attached ahead of time shows only in this. */
+    private long lateRenewalNanos = Long.MIN_VALUE;
+
     /** Renewals that waited through the last stall may still be on their way until this time. */
     private long recoveredNanos = Long.MIN_VALUE;
 
@@ -117,7 +120,13 @@ final class LeaseKeeper {
 
     void renewed(LeaseRow lease) {
         silences.heard(lease.number());
-        extend(lease.number(), TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()), false);
+        long now = context.clock().nowNanos();
+        long ttlNanos = TimeUnit.MILLISECONDS.toNanos(lease.ttlMs());
+        Deadline before = deadlines.get(lease.number());
+        if (before != null && before.isInherited && now - startNanos > ttlNanos / 2) {
+            lateRenewalNanos = now;
+        }
+        extend(lease.number(), ttlNanos, false);
     }
 
     /** Zero if the lease is closed or overdue. */
@@ -201,7 +210,7 @@ final class LeaseKeeper {
     }
 
     private long crowdUntil() {
-        long last = lastReturnNanos.getAsLong();
+        long last = Math.max(lastReturnNanos.getAsLong(), lateRenewalNanos);
         return last - startNanos > PROMPT_RETURN_NANOS ? last + CROWD_GAP_NANOS : Long.MIN_VALUE;
     }
 

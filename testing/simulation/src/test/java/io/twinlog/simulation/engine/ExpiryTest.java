@@ -2,11 +2,13 @@ package io.twinlog.simulation.engine;
 
 import static io.twinlog.client.TableBuilder.diskTable;
 import static io.twinlog.client.Terms.value;
+import static io.twinlog.simulation.world.Time.MICROSECOND;
 import static io.twinlog.simulation.world.Time.MILLISECOND;
 import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Result;
 import io.twinlog.client.Scan;
@@ -14,6 +16,7 @@ import io.twinlog.client.WatchEvent;
 import io.twinlog.cluster.ClusterSettings.Sizes;
 import io.twinlog.node.NodeSettings;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.ports.StoreKeys;
 import io.twinlog.protocol.DeleteCause;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.IndexDefinition;
@@ -446,6 +449,33 @@ class ExpiryTest extends EngineScenario {
         await(allOf(writes));
         cluster.runFor(2 * SECOND);
         assertThat(ids(Scan.of(DISK)).size()).isZero();
+    }
+
+    /** The writers keep the lock manager fully busy, at about 4,500 rows a second. */
+    @Test
+    @KnownBug(journal = "t4-disk-rows-expire-too-slowly", failsWith = "the overdue rows")
+    void andOnNodesThatAreShortOfCpu() {
+        putFor(DISK, "first", 1);
+        cluster.nodes().forEach(node -> node.setNanosPerRow(5 * MICROSECOND));
+        Queue<CompletableFuture<Result>> writes = new ArrayDeque<>();
+        for (int commit = 0; commit < 150; commit++) {
+            int first = 1000 * commit;
+            writes.add(db.withTimeout(Duration.ofMinutes(1))
+                    .runAsync(steps(steps -> many(
+                            1000,
+                            number -> steps.put(DISK, id(numbered(first + number)))
+                                    .ttl(Duration.ofMillis(1))
+                                    .quiet()))));
+            if (writes.size() == 20) {
+                await(writes.remove());
+            }
+        }
+
+        byte[] rows = {StoreKeys.ROWS};
+        byte[] pastRows = {StoreKeys.ROWS + 1};
+        assertThat(manager().tableDisk().rows().subMap(rows, pastRows).size())
+                .as("the overdue rows and their index entries")
+                .isLessThan(10_000);
     }
 
     @Test

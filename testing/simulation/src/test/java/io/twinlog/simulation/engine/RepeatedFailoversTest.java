@@ -55,9 +55,10 @@ class RepeatedFailoversTest extends EngineScenario {
         assertThat(count(MEMORY, "a")).isOne();
     }
 
-    /** A node that has no standby connections lets a crowd in one handshake at a time. */
-    @Test
-    void leasesLastWhileTheirHoldersComeBackInTurn() {
+    /** Clients that have had time to attach to the successor ahead of its election are late only with their renewals. */
+    @ParameterizedTest
+    @CsvSource({"0", "20"})
+    void leasesLastWhileTheirHoldersComeBackInTurn(int secondsBefore) {
         List<Lease> leases = many(24, _ -> await(cluster.connect().leases().holdAsync(Duration.ofSeconds(3), _ -> {})));
         LeaseId forgotten = await(db.leases().grantAsync(Duration.ofSeconds(3)));
         run(steps -> {
@@ -67,6 +68,8 @@ class RepeatedFailoversTest extends EngineScenario {
                             .lease(leases.get(at).id()));
             steps.put(MEMORY, row("forgotten", 1)).lease(forgotten);
         });
+
+        cluster.runFor(secondsBefore * SECOND);
 
         failOverAndLetTheCrowdIn(SECOND / 2);
         cluster.runFor(3 * SECOND);
