@@ -140,6 +140,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [One sequence for a CONNECT, and brokers in the simulator](one-connect-sequence.md)
 - [Who owns a receipt of QoS 2, and when it ends](when-a-receipt-ends.md)
 - [Ending a right on every broker](ending-rights.md)
+- [Stamps in the rows of users](row-stamps.md)
 - [Shared and exclusive queues](shared-queues.md)
 - [What a client sends before its CONNACK](packets-before-the-connack.md)
 - [HTTP as a gateway through the Java client](http-gateway.md)

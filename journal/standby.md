@@ -64,7 +64,7 @@ Two invariants are new:
 | Undo the old site's extra commits from the old rows in its log | It would spare a copy after a forced switch. Drops and edits of the schema cannot be undone so |
 | Copy again unasked after a gap | The standby may then hold the only copy of commits that the primary has lost |
 | Tell clients the standby's addresses | Every tool and gateway would then need an option to stay at its site |
-| Copy the change log itself, with its versions and old rows | Every watch could then resume across a switch. It doubles the bytes between sites. It is the next thing to try, since it would end the cases in which brokers close their devices |
+| Copy the change log itself, with its versions and old rows | Every watch could then resume across a switch. It doubles the bytes between sites. [Stamps in the users' rows](row-stamps.md) have since ended most cases in which brokers closed their devices |
 
 ## What went wrong
 

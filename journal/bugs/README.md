@@ -499,7 +499,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
-| [A switch of sites can close devices](a-switch-can-close-devices.md) | Open |
+| [An absent agent cannot judge a switch](an-absent-agent-cannot-judge-a-switch.md) | Open |
 | [A trim hides where a primary went back](a-trim-hides-where-a-primary-went-back.md) | Open |
 | [An unmarked copy restores below a switch](an-unmarked-copy-restores-below-a-switch.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
@@ -535,6 +535,7 @@ A bug that touches several parts stands under one of them.
 | [A start that was cut short left a standby below its primary](a-start-that-was-cut-short-left-a-standby-below.md) | Fixed |
 | [A start without --discard dropped a new table](a-start-dropped-a-new-table.md) | Fixed |
 | [A switch from slow disks times out](a-switch-from-slow-disks-times-out.md) | Fixed |
+| [A switch of sites closed the devices of unchanged users](a-switch-can-close-devices.md) | Fixed |
 | [A waiting primary's replica served old rows as current](a-waiting-primarys-replica-served-old-rows.md) | Fixed |
 | [After a forced return, the other site's commits could not be exported](a-forced-return-hid-the-extra-commits.md) | Fixed |
 | [An era cut off the standby](an-era-cut-off-the-standby.md) | Fixed |

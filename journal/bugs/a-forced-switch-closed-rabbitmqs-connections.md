@@ -11,7 +11,7 @@
 | **Undo the lost changes** | Chosen |
 
 **Fix.** The agent keeps the last 10,000 changes of users and policies. At such a gap it asks the new site for the last commit that it has, and runs the later changes backwards through the usual rules.
-A login can be read ahead of the watch, so each is kept until the watch has passed it, and any that is left is checked again. If the agent's memory does not reach back to that commit, it [closes everybody](a-switch-can-close-devices.md).
+A login can be read ahead of the watch, so each is kept until the watch has passed it, and any that is left is checked again. If the agent's memory does not reach back to that commit, it [closes everybody](an-absent-agent-cannot-judge-a-switch.md).
 
 **Cost.** A small record for each login, for about a tenth of a second.
 

@@ -106,9 +106,11 @@ final class Tickets {
         writeOptional(resumption.address(), out);
         out.writeLong(resumption.connectedAt());
         out.writeUTF(resumption.hashFingerprint());
+        // Release 0.8 reads no further.
+        out.writeLong(resumption.userStamp());
     }
 
-    private static Resumption read(DataInput in) throws IOException {
+    private static Resumption read(DataInputStream in) throws IOException {
         Version userVersion = in.readByte() == WITH_USER_VERSION ? readVersion(in) : null;
         Version admittedAt = readVersion(in);
         Standing standing = new Standing(
@@ -118,7 +120,14 @@ final class Tickets {
             roles.add(in.readUTF());
         }
         return new Resumption(
-                standing, roles, readOptional(in), readOptional(in), in.readLong(), in.readUTF(), userVersion);
+                standing,
+                roles,
+                readOptional(in),
+                readOptional(in),
+                in.readLong(),
+                in.readUTF(),
+                userVersion,
+                in.available() > 0 ? in.readLong() : 0);
     }
 
     private static Version readVersion(DataInput in) throws IOException {

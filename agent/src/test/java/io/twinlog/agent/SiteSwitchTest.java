@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.BrokerTables;
+import io.twinlog.broker.Checkpoint;
 import io.twinlog.broker.Connection;
 import io.twinlog.broker.Denied;
 import io.twinlog.broker.Login;
@@ -16,13 +17,16 @@ import io.twinlog.broker.SessionStores;
 import io.twinlog.broker.passwords.PasswordHash;
 import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
+import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
+import io.twinlog.client.TwinlogException;
 import io.twinlog.launcher.LocalCluster;
 import io.twinlog.launcher.Waiting;
 import io.twinlog.server.admin.SiteNodes;
 import io.twinlog.standby.Link;
 import io.twinlog.standby.Site;
 import io.twinlog.standby.Sites;
+import io.twinlog.transactions.site.SiteView;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a switch of sites takes from the devices of a user who has not changed. */
 @Timeout(300)
@@ -63,9 +69,16 @@ class SiteSwitchTest {
         Sites.start(west, east, false).join();
         linked = clusters.getFirst().client().timeout(PATIENCE).connect();
         link = new Link(new Site(linked), west, new SiteNodes(), _ -> {}).run();
-        while (!west.look().join().is(Phase.FOLLOWING)) {
-            Waiting.sleep(BETWEEN_LOOKS);
-        }
+        awaitFollowing(west);
+    }
+
+    private static void awaitFollowing(Site standby) {
+        assertThat(Waiting.until(() -> isCurrent(standby.look().join()), PATIENCE))
+                .isTrue();
+    }
+
+    private static boolean isCurrent(SiteView standby) {
+        return standby.is(Phase.FOLLOWING) && standby.lagMillis() < 1000;
     }
 
     @AfterEach
@@ -98,7 +111,6 @@ class SiteSwitchTest {
     }
 
     @Test
-    @KnownBug(journal = "a-switch-can-close-devices", failsWith = "the ticket from before the switch")
     void aTicketHoldsAlthoughAnotherUserChangedBeforeTheSwitch() {
         Resumption ticket;
         try (Broker broker = openBroker()) {
@@ -113,6 +125,102 @@ class SiteSwitchTest {
                     .as("the ticket from before the switch")
                     .succeedsWithin(PATIENCE);
         }
+    }
+
+    private static Connection admit(Broker broker, String user) {
+        return broker.admit(new Request("pump-" + user, user, PASSWORD, null, true, false, false), _ -> {})
+                .join();
+    }
+
+    private static void update(Site site, String name, Columns changes) {
+        Steps steps = new Steps();
+        steps.update("mqtt_users", with("name", name).and(changes));
+        site.db().run(steps);
+    }
+
+    private List<String> usersWhoResume(List<Resumption> tickets) {
+        try (Broker broker = openBroker()) {
+            return tickets.stream()
+                    .filter(ticket -> broker.resume(ticket, _ -> {})
+                            .thenApply(_ -> true)
+                            .exceptionally(error -> {
+                                assertThat(TwinlogException.unwrap(error)).isInstanceOf(Denied.class);
+                                return false;
+                            })
+                            .join())
+                    .map(Resumption::user)
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyThoseWhoLostSomethingAreClosedAfterANewCopyAndTwoSwitches(boolean isForced) {
+        List<String> users = List.of("ada", "rewritten", "disabled", "deleted", "demoted", "disabled-there");
+        users.forEach(name -> putUser(east, name));
+        List<Resumption> tickets;
+        try (Broker broker = openBroker()) {
+            tickets =
+                    users.stream().map(name -> admit(broker, name).resumption()).toList();
+        }
+        update(east, "disabled", with("enabled", false));
+        update(east, "disabled", with("enabled", true));
+        east.db().delete("mqtt_users", with("name", "deleted"));
+        update(east, "demoted", with("roles", "pumps"));
+        List.of("rewritten", "deleted", "demoted").forEach(name -> putUser(east, name));
+        Sites.start(west, east, true).join();
+        awaitFollowing(west);
+        Sites.switchTo(west, east).join();
+        update(west, "disabled-there", with("enabled", false));
+        putUser(west, "disabled-there");
+        putUser(west, "mark");
+        awaitFollowing(east);
+        if (isForced) {
+            while (east.db()
+                    .staleReads()
+                    .get("mqtt_users", with("name", "mark"))
+                    .isEmpty()) {
+                Waiting.sleep(BETWEEN_LOOKS);
+            }
+            clusters.getLast().kill();
+            east.promote(true, 0).join();
+        } else {
+            Sites.switchTo(east, west).join();
+        }
+
+        assertThat(usersWhoResume(tickets)).containsExactly("ada", "rewritten");
+    }
+
+    @Test
+    void aTicketHoldsIfItsBrokerSawItsUserGainSomething() {
+        Resumption ticket;
+        try (Broker broker = openBroker()) {
+            Connection open = admit(broker, "ada");
+            long first = open.resumption().userStamp();
+            update(east, "ada", with("roles", "pumps"));
+            assertThat(Waiting.until(() -> open.resumption().userStamp() != first, PATIENCE))
+                    .isTrue();
+            ticket = open.resumption();
+        }
+        putUser(east, "bob");
+        Sites.switchTo(west, east).join();
+
+        assertThat(usersWhoResume(List.of(ticket))).containsExactly("ada");
+    }
+
+    @Test
+    @KnownBug(journal = "an-absent-agent-cannot-judge-a-switch", failsWith = "the user that has only gained")
+    void andIfItsBrokerWasAwayByThen() {
+        Resumption ticket;
+        try (Broker broker = openBroker()) {
+            ticket = admit(broker, "ada").resumption();
+        }
+        update(east, "ada", with("roles", "pumps"));
+        Sites.switchTo(west, east).join();
+
+        assertThat(usersWhoResume(List.of(ticket)))
+                .as("the user that has only gained")
+                .containsExactly("ada");
     }
 
     /** Gives the stamp that the broker then has for the ID. */
@@ -184,6 +292,25 @@ class SiteSwitchTest {
             Waiting.sleep(BETWEEN_LOOKS);
             all.add(enforce(feed));
         } while (!all.getLast().end(user));
+    }
+
+    @Test
+    @KnownBug(journal = "an-absent-agent-cannot-judge-a-switch", failsWith = "the connections of an unchanged user")
+    void rabbitMqKeepsUnchangedUsersThoughItsAgentMissedTheSwitch() {
+        try (Broker broker = openBroker()) {
+            broker.readyToResume().join();
+            new Checkpoint(broker).save(east.db().reads().version()).join();
+        }
+        putUser(east, "mark");
+        Sites.switchTo(west, east).join();
+
+        try (Broker broker = openBroker()) {
+            LossFeed feed = new LossFeed(broker, new UndoneRights(broker));
+
+            assertThat(Waiting.until(() -> enforce(feed).end("ada"), PATIENCE))
+                    .as("the connections of an unchanged user")
+                    .isFalse();
+        }
     }
 
     @Test

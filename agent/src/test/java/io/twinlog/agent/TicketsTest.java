@@ -56,7 +56,8 @@ class TicketsTest {
                 random.nextBoolean() ? null : text(9),
                 random.nextLong(),
                 text(64),
-                random.nextBoolean() ? null : new Version(random.nextInt(1, 99), random.nextInt(1 << 30)));
+                random.nextBoolean() ? null : new Version(random.nextInt(1, 99), random.nextInt(1 << 30)),
+                random.nextLong());
     }
 
     private String text(int most) {

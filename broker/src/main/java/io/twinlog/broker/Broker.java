@@ -354,9 +354,10 @@ public final class Broker implements AutoCloseable {
                 false,
                 false);
         Connection connection =
-                begin(new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver));
+                new Connection(this, request, Login.Kind.SAME_HASH, earlier.connectedAt(), listener, handedOver);
+        connection.login().provenStamp = earlier.userStamp();
         return handOver(
-                connection,
+                begin(connection),
                 rules.thenCompose(known -> connection
                         .accepted(known.bans)
                         .thenCompose(accepted -> logins.checkMissedChanges(connection.login(), earlier))

@@ -164,7 +164,8 @@ public final class Connection {
                 request.address(),
                 connectedAt,
                 hash,
-                broker.logins().userVersionOf(login));
+                broker.logins().userVersionOf(login),
+                login.provenStamp);
     }
 
     /** Completes once its user is accepted, or is left to the broker. It fails with {@link Denied} if it is neither. */

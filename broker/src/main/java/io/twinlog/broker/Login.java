@@ -76,6 +76,9 @@ public final class Login extends Chain<Login> {
     /** The row that first accepted it was read no later than this. */
     volatile Version firstReadBy = Version.ZERO;
 
+    /** No change of its user's row has ended it, up to the one that left this stamp. Zero if none is known. */
+    volatile long provenStamp;
+
     /** Null once the login has ended. */
     volatile @Nullable Listener listener;
     /** The hash in the user's row that the password matches. Null while that is being found. */

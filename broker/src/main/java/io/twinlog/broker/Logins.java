@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one rule for a broker: a connection lives only while its user's row accepts its password and client ID, and has every
  * role that it has had. It also keeps each login's rights current. Safe on any thread.
  *
- * <p>Only the answer of a read, news of a loss, or a gap that the change log cannot fill revokes. So an outage revokes nothing.
+ * <p>Only the answer of a read, news of a loss, or a change of the row in a gap that the change log cannot fill revokes. So an outage revokes nothing.
  */
 public final class Logins implements AutoCloseable {
     /**
@@ -90,6 +90,7 @@ public final class Logins implements AutoCloseable {
 
     private final BatchedReads<String, User> reads;
     private final Members members = new Members();
+    private final StampProofs stamps = new StampProofs();
 
     private final Supplier<Version> latestRead;
     private final PasswordChecks passwords;
@@ -185,6 +186,7 @@ public final class Logins implements AutoCloseable {
         thread.execute(() -> {
             heardThrough = Version.ZERO;
             quietSince = null;
+            stamps.forget();
         });
     }
 
@@ -192,6 +194,7 @@ public final class Logins implements AutoCloseable {
         thread.execute(() -> {
             heardThrough = version;
             quietSince = Objects.requireNonNullElse(quietSince, version);
+            stamps.onHeardThrough(version);
         });
     }
 
@@ -209,10 +212,16 @@ public final class Logins implements AutoCloseable {
     CompletableFuture<?> checkMissedChanges(Login login, Resumption earlier) {
         return CompletableFuture.completedFuture(Objects.requireNonNull(history))
                 .thenComposeAsync(known -> known.endOf(earlier, backdate(login, earlier)), thread)
+                .thenApply(end -> end.filter(cause -> cause != Cause.USER_IN_DOUBT || !isUnchanged(login, earlier)))
                 .thenAccept(end -> end.ifPresent(cause -> {
                     login.refusal = cause;
                     throw new Denied(Denied.Reason.BAD_USER, cause.description());
                 }));
+    }
+
+    private static boolean isUnchanged(Login login, Resumption earlier) {
+        Login.Grant grant = login.grant;
+        return grant != null && grant.row().isUnchangedSince(earlier.userStamp());
     }
 
     /**
@@ -240,30 +249,40 @@ public final class Logins implements AutoCloseable {
         if (!accounts.containsKey(loss.user())) {
             return;
         }
+        Runnable release = stamps.hold();
         var unused = reads.read(loss.user(), true).whenComplete((row, error) -> {
             if (error != null) {
                 applyAfterARead(loss, ifEnabled);
-                return;
+            } else {
+                apply(loss, row, ifEnabled);
             }
-            for (Login login : acceptedBefore(loss.user(), loss.version())) {
-                boolean keepsItsHash = login.grant != null && login.grant.isBackedBy(row);
-                if (loss.ends(login.clientId, keepsItsHash ? login.hashFingerprint() : "")) {
-                    refuse(login, Verdict.BAD_USER, Objects.requireNonNull(login.account).row, ifEnabled);
-                }
-            }
+            release.run();
         });
     }
 
-    /** The watch on the users has missed the changes between these. If the log lacks them too, any login may have ended. */
+    private void apply(UserLoss loss, User row, Cause ifEnabled) {
+        for (Login login : acceptedBefore(loss.user(), loss.version())) {
+            boolean keepsItsHash = login.grant != null && login.grant.isBackedBy(row);
+            boolean isCleared = ifEnabled == Cause.USER_IN_DOUBT && row.isUnchangedSince(login.provenStamp);
+            if (!isCleared && loss.ends(login.clientId, keepsItsHash ? login.hashFingerprint() : "")) {
+                refuse(login, Verdict.BAD_USER, Objects.requireNonNull(login.account).row, ifEnabled);
+            }
+        }
+    }
+
+    /** The watch on the users has missed the changes between these. If the log lacks them too, any login of a changed user may have ended. */
     void afterGap(Version since, Version until) {
-        thread.execute(() -> quietSince = until);
-        Objects.requireNonNull(history)
-                .recall(
-                        since,
-                        until,
-                        loss -> applyAfterARead(loss, Cause.USER_CHANGED),
-                        () -> List.copyOf(accounts.keySet())
-                                .forEach(user -> applyAfterARead(UserLoss.ofAll(user, until), Cause.USER_IN_DOUBT)));
+        UserHistory known = Objects.requireNonNull(history);
+        thread.execute(() -> {
+            quietSince = until;
+            known.recall(
+                    since,
+                    until,
+                    loss -> applyAfterARead(loss, Cause.USER_CHANGED),
+                    () -> List.copyOf(accounts.keySet())
+                            .forEach(user -> applyAfterARead(UserLoss.ofAll(user, until), Cause.USER_IN_DOUBT)),
+                    stamps.hold());
+        });
     }
 
     private List<Login> acceptedBefore(String user, Version version) {
@@ -477,6 +496,12 @@ public final class Logins implements AutoCloseable {
             Login.Grant former = login.grant;
             if (former == null) {
                 login.firstReadBy = account.readBy;
+            }
+            if (former == null && login.kind != Kind.SAME_HASH) {
+                login.provenStamp = row.stamp();
+            } else if (row.stamp()
+                    != (former == null ? login.provenStamp : former.row().stamp())) {
+                stamps.onNewStamp(login, row.stamp(), account.readBy);
             }
             Login.Grant next = new Login.Grant(row, login.match);
             if (login.isFoundByPassword() && (former == null || !former.hasHashAndRolesOf(next))) {

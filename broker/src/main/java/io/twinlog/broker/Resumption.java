@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectedAt milliseconds since 1970
  * @param hashFingerprint stands for the hash that accepted the password
  * @param userVersion no change of the user up to this version has ended the connection. Null in a ticket of release 0.7
+ * @param userStamp nor has any up to the one that left this stamp in the user's row. Zero if none is known
  */
 public record Resumption(
         Standing standing,
@@ -20,7 +21,8 @@ public record Resumption(
         @Nullable String address,
         long connectedAt,
         String hashFingerprint,
-        @Nullable Version userVersion) {
+        @Nullable Version userVersion,
+        long userStamp) {
     public String user() {
         return Objects.requireNonNull(standing.claimant()).user();
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientIds empty if the user may have any ID that no other user is using
  * @param policies those of the user, its roles, its tenant and all, where they have one
+ * @param stamp that of its row, or zero. See {@link StampProofs}
  */
 record User(
         State state,
@@ -25,7 +26,8 @@ record User(
         Set<String> roles,
         @Nullable String tenant,
         List<ClientIdPattern> clientIds,
-        Map<Subject, Policy> policies) {
+        Map<Subject, Policy> policies,
+        long stamp) {
     enum State {
         MISSING,
         /** The whole table is missing. That leaves nobody to the broker's own checks, as a missing row can. */
@@ -34,9 +36,13 @@ record User(
         ENABLED
     }
 
-    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), Map.of());
-    static final User NO_TABLE = new User(State.NO_TABLE, List.of(), Set.of(), null, List.of(), Map.of());
-    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), Map.of());
+    static final User MISSING = new User(State.MISSING, List.of(), Set.of(), null, List.of(), Map.of(), 0);
+    static final User NO_TABLE = new User(State.NO_TABLE, List.of(), Set.of(), null, List.of(), Map.of(), 0);
+    static final User DISABLED = new User(State.DISABLED, List.of(), Set.of(), null, List.of(), Map.of(), 0);
+
+    boolean isUnchangedSince(long earlierStamp) {
+        return stamp != 0 && stamp == earlierStamp;
+    }
 
     boolean mayUse(String clientId) {
         return clientIds.isEmpty() || isEntitledTo(clientId);
@@ -77,17 +83,17 @@ record User(
             Optional.ofNullable(ofGroups.get(group)).ifPresent(policy -> all.put(group, policy));
         }
         all.values().removeIf(Policy.NONE::equals);
-        return new User(state, passwords, roles, tenant, clientIds, Map.copyOf(all));
+        return new User(state, passwords, roles, tenant, clientIds, Map.copyOf(all), stamp);
     }
 
     /** Another user of the same groups. */
-    User with(String name, List<PasswordHash> ownPasswords, Policy own) {
+    User with(String name, List<PasswordHash> ownPasswords, Policy own, long ownStamp) {
         Map<Subject, Policy> all = policies;
         if (!own.equals(Policy.NONE)) {
             all = new HashMap<>(policies);
             all.put(Subject.user(name), own);
         }
-        return new User(state, ownPasswords, roles, tenant, clientIds, Map.copyOf(all));
+        return new User(state, ownPasswords, roles, tenant, clientIds, Map.copyOf(all), ownStamp);
     }
 
     /** The subjects whose policies it shares with other users. */

@@ -67,7 +67,7 @@ final class UserHistory {
     }
 
     /** Tells of each loss within a gap of a watch, or else that the log cannot. It outlasts failures. */
-    void recall(Version since, Version until, Consumer<UserLoss> onLoss, Runnable onUnknown) {
+    void recall(Version since, Version until, Consumer<UserLoss> onLoss, Runnable onUnknown, Runnable onDone) {
         Rows.readUntilDone(
                 db,
                 () -> CompletableFuture.completedFuture(true)
@@ -79,7 +79,8 @@ final class UserHistory {
                                                 .filter(loss -> loss.version().compareTo(since) > 0)
                                                 .forEach(onLoss),
                                         onUnknown),
-                                thread),
+                                thread)
+                        .thenRunAsync(onDone, thread),
                 0);
     }
 

@@ -25,11 +25,13 @@ import io.twinlog.protocol.Column;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Failure;
 import io.twinlog.protocol.Schema;
+import io.twinlog.protocol.Table;
 import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import io.twinlog.protocol.Version;
 import io.twinlog.protocol.program.Program;
+import io.twinlog.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -85,7 +87,8 @@ public final class Users {
         return table;
     }
 
-    /** The patterns and the tenant are added columns, so that the definition without them still fits. A table that lacks them has none. */
+    /** The patterns and the tenant are added columns, so that the definition without them still fits. A table that lacks them has none.
+     * It gets {@linkplain StampProofs stamps} from feature level 8. */
     public CompletableFuture<Boolean> create(Twinlog db) {
         TableDefinition definition = diskTable(table)
                 .key("name", STRING)
@@ -99,13 +102,26 @@ public final class Users {
                                 db,
                                 table,
                                 TableChange.NONE.add(CLIENT_IDS, STRING).add(TENANT, STRING))
-                        .thenApply(added -> true)
-                        .exceptionallyCompose(error -> Rows.is(error, ErrorCode.FORBIDDEN)
-                                ? CompletableFuture.completedFuture(false)
-                                : CompletableFuture.failedFuture(error)));
+                        .thenCompose(added -> addStamps(db))
+                        .exceptionallyCompose(error -> falseIf(error, ErrorCode.FORBIDDEN)));
     }
 
-    /** Whether {@link #create} has nothing to do. */
+    private static CompletableFuture<Boolean> falseIf(Throwable error, ErrorCode code) {
+        return Rows.is(error, code) ? CompletableFuture.completedFuture(false) : CompletableFuture.failedFuture(error);
+    }
+
+    /** The client may have learned its version from the other site, so a primary below that level can still refuse. */
+    private CompletableFuture<Boolean> addStamps(Twinlog db) {
+        return db.tables()
+                .schemaAsync()
+                .thenCompose(schema -> db.protocolVersion() < Wire.RELEASE_0_9_VERSION
+                                || schema.find(table).filter(Table::hasStamps).isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : db.tables().changeAsync(table, TableChange.STAMPS).thenApply(added -> true))
+                .exceptionallyCompose(error -> falseIf(error, ErrorCode.BAD_REQUEST));
+    }
+
+    /** Whether the table has every column that callers can name. */
     public boolean isUpToDateIn(Schema schema) {
         return schema.find(table)
                 .filter(found -> found.definition()
@@ -276,7 +292,7 @@ public final class Users {
                         + " is refused, since a role or its tenant has too long a name");
                 return alike;
             }
-            return alike.with(name, passwordsIn(row), own);
+            return alike.with(name, passwordsIn(row), own, row.table().stampOf(row.stored()));
         }
 
         private User parse(Profile profile) {
@@ -288,7 +304,8 @@ public final class Users {
                     Rows.items(profile.clientIds).stream()
                             .map(ClientIdPattern::parse)
                             .toList(),
-                    Map.of());
+                    Map.of(),
+                    0);
             List<Subject> own = user.groups();
             if (own.stream().anyMatch(group -> group.key().length() > LONGEST_GROUP)) {
                 return User.DISABLED;

@@ -19,8 +19,8 @@ class EndingsTest {
 
     private static Login accepted(String tenant) {
         Login login = new Login(Login.Kind.PASSWORD, "ada", "key".getBytes(UTF_8), null, () -> {});
-        login.grant =
-                new Login.Grant(new User(User.State.ENABLED, List.of(), Set.of(), tenant, List.of(), Map.of()), null);
+        login.grant = new Login.Grant(
+                new User(User.State.ENABLED, List.of(), Set.of(), tenant, List.of(), Map.of(), 0), null);
         return login;
     }
 

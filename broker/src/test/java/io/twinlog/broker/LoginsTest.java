@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,45 @@ class LoginsTest {
         logins.onChange("ada");
         accepted();
         assertThat(next.revoked).as("after late news of that change").isNotDone();
+    }
+
+    @Test
+    void aStampThatWasReadAheadOfTheNewsIsNotVouchedFor() {
+        Version loss = new Version(1, 5);
+        Version gain = new Version(1, 9);
+        logins.close();
+        AtomicReference<Version> now = new AtomicReference<>(new Version(1, 1));
+        logins = new Logins(
+                this::read,
+                now::get,
+                new PasswordChecks(Logins::newThread),
+                changed -> {},
+                new Logins.Times(NEVER, NEVER, NEVER),
+                newThread());
+        rows.put("ada", stamped(1));
+        Connection before = accepted();
+        now.set(new Version(1, 6));
+        change(stamped(2));
+        Connection after = accepted();
+        now.set(gain);
+        change(stamped(3));
+        accepted();
+        assertThat(List.of(before, after)).map(open -> open.login.provenStamp).containsExactly(1L, 2L);
+
+        network = new CompletableFuture<>();
+        reads.clear();
+        logins.onLoss(UserLoss.ofAll("ada", loss));
+        logins.onUsersThrough(gain);
+        assertThat(Waiting.until(() -> !reads.isEmpty(), NEVER)).isTrue();
+        network.complete(true);
+        accepted();
+
+        assertThat(before.revoked).isDone();
+        assertThat(List.of(before, after)).map(open -> open.login.provenStamp).containsExactly(1L, 3L);
+    }
+
+    private static User stamped(long stamp) {
+        return user(HASH).with("ada", List.of(HASH), Policy.NONE, stamp);
     }
 
     @Test
@@ -177,7 +217,8 @@ class LoginsTest {
                 Set.of("devices"),
                 null,
                 List.of(ClientIdPattern.parse("meter-*")),
-                Map.of()));
+                Map.of(),
+                0));
         pump.revoked.join();
         assertThat(connect("ada", KEY).login.verdict.join()).isEqualTo(Verdict.BAD_ID);
     }
@@ -326,6 +367,6 @@ class LoginsTest {
     }
 
     private static User user(PasswordHash hash, String... roles) {
-        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), Map.of());
+        return new User(User.State.ENABLED, List.of(hash), Set.of(roles), null, List.of(), Map.of(), 0);
     }
 }

@@ -204,7 +204,7 @@ class UndoneChangesTest {
         close();
         open();
         Resumption unversioned = new Resumption(
-                old.standing(), old.roles(), old.tenant(), null, old.connectedAt(), old.hashFingerprint(), null);
+                old.standing(), old.roles(), old.tenant(), null, old.connectedAt(), old.hashFingerprint(), null, 0);
 
         List<CompletableFuture<Boolean>> answers = List.of(resumes(early), resumes(unversioned), resumes(late));
 

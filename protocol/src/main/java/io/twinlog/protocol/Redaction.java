@@ -16,8 +16,7 @@ public final class Redaction {
     private Redaction() {}
 
     public static boolean isNeededFor(Table table) {
-        int visible = table.definition().columns().size() + (table.expires() ? 1 : 0);
-        return visible < table.slotCount() || KeyedRequests.isTable(table.name());
+        return !table.droppedSlots().isEmpty() || KeyedRequests.isTable(table.name());
     }
 
     /** @param mayRead whether the caller may read the table of a name */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class Table {
 
     private static final byte[] ENCODED_NULL = {Values.NULL};
 
+    /** The stamps' column has this type although it holds numbers. No caller's column can have a default of another type. */
+    private static final ColumnType STAMP_MARK = ColumnType.BOOL;
+
     private static final int HEAP_BYTES = 1024;
     private static final int COLUMN_HEAP_BYTES = 160;
 
@@ -46,6 +50,7 @@ public final class Table {
     private final List<Column> slots = new ArrayList<>();
     private final Map<String, Integer> slotsByName;
     private final BitSet dropped = new BitSet(0);
+    private final int stampSlot;
 
     /** The default of each added column, which all programs and indexes share. */
     private final byte[][] encodedDefaults;
@@ -70,10 +75,16 @@ public final class Table {
         slots.forEach(column -> byName.put(column.name(), byName.size()));
         // An immutable map takes a fifth of the room, and a schema can have a quarter of a million columns.
         slotsByName = Map.copyOf(byName);
+        int ofStamps = -1;
         for (int slot = 0; slot < slots.size(); slot++) {
-            String name = slots.get(slot).name();
-            dropped.set(slot, name.startsWith(Layout.HIDDEN) && name.equals(Layout.HIDDEN + slot));
+            Column column = slots.get(slot);
+            if (column.type() == STAMP_MARK && defaultAt(slot) instanceof Value.Int64) {
+                ofStamps = slot;
+            } else if (column.name().startsWith(Layout.HIDDEN)) {
+                dropped.set(slot, column.name().equals(Layout.HIDDEN + slot));
+            }
         }
+        stampSlot = ofStamps;
         encodedDefaults = layout.defaults().stream()
                 .map(value -> value.equals(Value.NULL) ? ENCODED_NULL : Values.encode(List.of(value)))
                 .toArray(byte[][]::new);
@@ -110,6 +121,44 @@ public final class Table {
         List<Index> more = new ArrayList<>(indexes);
         more.add(new Index(indexId, new IndexDefinition(TTL, List.of(TTL), false), Index.State.READY, ""));
         return withColumn(new Column(TTL, ColumnType.INT64), Value.NULL).withIndexes(more);
+    }
+
+    /**
+     * With a hidden column in which each change of a row leaves a new number, its <i>stamp</i>. The column is named like a dropped
+     * one, so a site of release 0.8 empties it at each write, and never keeps a stamp through a change.
+     *
+     * @param first that of the rows which exist
+     */
+    public Table withStamps(long first) {
+        if (definition.storage() != Storage.DISK) {
+            throw ErrorCode.BAD_REQUEST.failure("only the rows of a disk table can have stamps");
+        }
+        checkRoomForColumn();
+        return withColumn(new Column(Layout.HIDDEN + slotCount(), STAMP_MARK), Value.of(first));
+    }
+
+    void checkRoomForColumn() {
+        Failure.checkLimit(
+                slotCount() + (expires() ? 0L : 1L),
+                Limits.COLUMNS,
+                "columns in a table, with those that were dropped");
+    }
+
+    public boolean hasStamps() {
+        return stampSlot >= 0;
+    }
+
+    /** Only if it {@linkplain #withStamps has stamps}. */
+    public int stampSlot() {
+        return stampSlot;
+    }
+
+    /** Zero if the row has none. Otherwise a row that has the same at two times was not changed in between. */
+    public long stampOf(StoredRow row) {
+        Value stamp = hasStamps()
+                ? Objects.requireNonNullElse(row.column(stampSlot, keyColumns()), defaultAt(stampSlot))
+                : Value.NULL;
+        return stamp instanceof Value.Int64 number ? number.value() : 0;
     }
 
     /** How far the clock by which its rows expire was last known to be ahead of the wall clock. */
@@ -241,7 +290,7 @@ public final class Table {
     /** Throws a {@link Failure} if there is no such column. */
     public int slotOf(String column) {
         Integer slot = slotsByName.get(column);
-        if (slot == null || (column.startsWith(Layout.HIDDEN) && isDropped(slot))) {
+        if (slot == null || (column.startsWith(Layout.HIDDEN) && !column.equals(TTL))) {
             throw definition.noSuchColumn(column);
         }
         return slot;

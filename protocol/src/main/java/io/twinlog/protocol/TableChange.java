@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 public record TableChange(List<String> drops, List<Addition> additions, Map<String, String> renames) {
     public static final TableChange NONE = new TableChange(List.of(), List.of(), Map.of());
 
+    /** Gives a table {@linkplain Table#withStamps stamps}, unless it has them. Below feature level 8 it is refused for its name. */
+    public static final TableChange STAMPS = NONE.add(Layout.HIDDEN + "stamp", ColumnType.INT64);
+
     /** @param initial what the rows that exist have in it, and what a put gets that leaves it out */
     public record Addition(Column column, Value initial) {}
 
@@ -111,10 +114,7 @@ public record TableChange(List<String> drops, List<Addition> additions, Map<Stri
         TableDefinition.validateName("column", column.name());
         Value initial = fitted(addition);
         if (!has(table, column.name())) {
-            Failure.checkLimit(
-                    table.slotCount() + (table.expires() ? 0L : 1L),
-                    Limits.COLUMNS,
-                    "columns in a table, with those that were dropped");
+            table.checkRoomForColumn();
             return table.withColumn(column, initial);
         }
         int slot = table.slotOf(column.name());

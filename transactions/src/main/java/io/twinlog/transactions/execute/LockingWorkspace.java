@@ -390,11 +390,9 @@ public final class LockingWorkspace extends WritingWorkspace {
         ByteSink old = wantedOld == null ? new ByteSink(0) : wantedOld;
         int oldAt = old.size();
         int oldLength = get(table, key, true, old);
-        keep(
-                table,
-                key.toByteArray(),
-                value == null ? null : value.toByteArray(),
-                oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength));
+        byte[] before = oldLength == Writes.NONE ? null : old.copy(oldAt, oldLength);
+        byte[] after = value == null ? null : RowStamps.stamp(table, value.toByteArray(), before, this);
+        keep(table, key.toByteArray(), after, before);
         return oldLength;
     }
 

@@ -92,7 +92,9 @@ public final class SchemaChanges {
     private static Operation changeTable(String name, TableChange change) {
         return (workspace, _) -> {
             Table table = workspace.schema().table(name);
-            Table changed = change.applyTo(table);
+            Table changed = change.equals(TableChange.STAMPS) && workspace.state.hasReached(FeatureLevel.RELEASE_0_9)
+                    ? RowStamps.addTo(table, workspace.state)
+                    : change.applyTo(table);
             if (!changed.equals(table)) {
                 replace(workspace, table, changed);
             }

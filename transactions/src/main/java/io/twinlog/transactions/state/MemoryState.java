@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class MemoryState {
     private final ExpiryClock expiryClock = new ExpiryClock(this);
     private final Set<Integer> awaitingExpiry = new ConcurrentSkipListSet<>();
     private final CredentialChanges credentialChanges = new CredentialChanges();
+    private final AtomicLong stampsTaken = new AtomicLong();
     private volatile int featureLevel;
     private volatile long clusterId;
     private volatile boolean schemaConfirmed;
@@ -144,6 +146,11 @@ public final class MemoryState {
     /** The ids of the tables that workers have asked the lock manager to make ready for rows that expire. */
     public Set<Integer> awaitingExpiry() {
         return awaitingExpiry;
+    }
+
+    /** Counts the rows' stamps that this process has made. Any worker may call it. */
+    public long countStamp() {
+        return stampsTaken.incrementAndGet();
     }
 
     public CredentialChanges credentialChanges() {
