@@ -507,6 +507,7 @@ A bug that touches several parts stands under one of them.
 | [A backup that lost its cluster was marked as paired](a-backup-that-lost-its-cluster-was-marked-as-paired.md) | Fixed |
 | [A forced promotion passed beside a distant primary](a-forced-promotion-passed-beside-a-distant-primary.md) | Fixed |
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
+| [RabbitMQ kept a user that was deleted while its agent missed a switch](a-cut-off-agent-missed-a-loss-at-a-switch.md) | Fixed |
 | [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A standby kept the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Fixed |
 | [A lost change of a password was not marked in the trail](a-lost-change-of-a-password-is-not-marked.md) | Fixed |

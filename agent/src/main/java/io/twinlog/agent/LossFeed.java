@@ -2,6 +2,7 @@ package io.twinlog.agent;
 
 import io.twinlog.broker.Broker;
 import io.twinlog.broker.Checkpoint;
+import io.twinlog.broker.SiteSwitches;
 import io.twinlog.broker.policy.Subject;
 import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
@@ -34,6 +35,9 @@ final class LossFeed {
         boolean hasEnded;
     }
 
+    /** How far a table's watch had got at the old site, when a switch brought it a gap. */
+    private record Departure(String table, Version through) {}
+
     final RabbitMqLogins logins = new RabbitMqLogins(this::gathering);
 
     private final Broker broker;
@@ -45,6 +49,7 @@ final class LossFeed {
     // The rest is guarded by this object.
     private Progress progress = new Progress();
 
+    private final List<Departure> unchecked = new ArrayList<>();
     private Losses gathering = new Losses();
     private Losses taken = new Losses();
     private @Nullable Version takenThrough;
@@ -81,6 +86,7 @@ final class LossFeed {
     /** Gives the same ones until they are {@link Losses#enforced}. */
     Losses take() {
         follow();
+        checkDepartures();
         Consumer<Losses> ofASwitch = undone.isDueAt(through()) ? undone.judge() : _ -> {};
         synchronized (this) {
             ofASwitch.accept(gathering);
@@ -90,9 +96,35 @@ final class LossFeed {
                 taken = gathering;
                 gathering = new Losses();
                 // The checkpoint must not pass a switch that has yet to be judged.
-                takenThrough = undone.isDueAt(through()) ? null : through();
+                takenThrough = undone.isDueAt(through()) || !unchecked.isEmpty() ? null : through();
             }
             return taken;
+        }
+    }
+
+    private void checkDepartures() {
+        List<Departure> due;
+        synchronized (this) {
+            due = List.copyOf(unchecked);
+        }
+        boolean hasMissed = due.stream().anyMatch(this::missedChanges);
+        synchronized (this) {
+            unchecked.removeAll(due);
+            if (hasMissed) {
+                gathering.noteGap();
+            }
+        }
+    }
+
+    /** A stream gets the same one gap whether or not it has missed changes. A watch that polls the log gets a second if it has. */
+    private boolean missedChanges(Departure left) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        try (Watch _ = broker.db().watch(List.of(left.table), left.through, event -> {
+            if (!SiteSwitches.isOnlyOfASwitch(event, left.through)) {
+                answer.complete(!(event instanceof WatchEvent.Changes));
+            }
+        })) {
+            return answer.orTimeout(broker.db().timeout().toNanos(), TimeUnit.NANOSECONDS).join();
         }
     }
 
@@ -132,6 +164,7 @@ final class LossFeed {
             List.of(broker.tableOfUsers(), broker.tableOfPolicies())
                     .forEach(table -> reached.through.put(table, start));
             progress = reached;
+            unchecked.clear();
             takenThrough = null;
             if (after == null) {
                 gathering.noteGap();
@@ -154,7 +187,7 @@ final class LossFeed {
                 } else if (event instanceof WatchEvent.Gap gap) {
                     Version through = Objects.requireNonNull(reached.through.get(table));
                     if (Generations.isSwitch(through, gap.resumesAfter())) {
-                        // If changes were missed as well, a second gap follows.
+                        unchecked.add(new Departure(table, through));
                         undone.onSwitch(through);
                     } else {
                         gathering.noteGap();

@@ -314,6 +314,36 @@ class SiteSwitchTest {
     }
 
     @Test
+    void rabbitMqLosesAUserThatTheOldSiteDeletedWhileItsAgentWasCutOff() {
+        try (Broker broker = openBroker()) {
+            LossFeed feed = new LossFeed(broker, new UndoneRights(broker));
+            // A new feed begins with a gap.
+            var _ = enforce(feed);
+            putUser(east, "mark");
+            east.db().delete("mqtt_users", with("name", "mark"));
+            awaitLoss(feed, "mark", new ArrayList<>());
+            CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+            CompletableFuture<Boolean> goesOn = new CompletableFuture<>();
+            broker.db().threads().after(0, () -> {
+                stopped.complete(true);
+                goesOn.join();
+            });
+            try {
+                stopped.join();
+                // So that the change does not wait in the agent's socket.
+                clusters.getFirst().restart();
+                east.db().delete("mqtt_users", with("name", "ada"));
+                awaitFollowing(west);
+                Sites.switchTo(west, east).join();
+            } finally {
+                goesOn.complete(true);
+            }
+
+            assertThat(Waiting.until(() -> enforce(feed).end("ada"), PATIENCE)).isTrue();
+        }
+    }
+
+    @Test
     void aForcedSwitchClosesOnlyThoseOfRabbitMqsConnectionsWhoseRightsItUndid() {
         try (Broker broker = openBroker()) {
             UndoneRights undone = new UndoneRights(broker);

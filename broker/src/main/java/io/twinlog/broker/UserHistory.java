@@ -4,7 +4,6 @@ import io.twinlog.client.Twinlog;
 import io.twinlog.client.Watch;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.protocol.ErrorCode;
-import io.twinlog.protocol.Generations;
 import io.twinlog.protocol.Version;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,17 +150,9 @@ final class UserHistory {
             return losses;
         }
 
-        /**
-         * A forced switch of sites brings a gap, since it may have undone changes. That shows in the present rows, which every gap has
-         * read again. If changes were missed as well, a second gap follows before any progress.
-         */
-        private boolean isOfASwitch(WatchEvent event) {
-            return (event instanceof WatchEvent.Gap gap && Generations.isSwitch(through, gap.resumesAfter()))
-                    || (event instanceof WatchEvent.Reset reset && Generations.isSwitch(through, reset.start()));
-        }
-
         private void onEvent(WatchEvent event) {
-            if (isOfASwitch(event)) {
+            // What a switch has undone shows in the present rows, which every gap has read again.
+            if (SiteSwitches.isOnlyOfASwitch(event, through)) {
                 return;
             }
             if (event instanceof WatchEvent.Changes batch) {
