@@ -25,6 +25,9 @@ A mark in the site's record, which the link would pass on, could have told broke
 
 Instead the column is stored under the name of a dropped one. Release 0.8.0 empties those at every write, and an empty stamp proves nothing. This release knows it by a default of another type than the column's, which no caller can make. So there is no new format or message.
 
+One run by hand had a real site and link of 0.8.0. Tickets were taken at the newer site, and resumed after a switch there and back. Those of two unchanged users held. Those of three that had been disabled and enabled, two of them at the older site, did not.
+While the older site was the primary it showed no stamps, so none held.
+
 ## Options that lost
 
 All were weighed on paper, and none was built.
