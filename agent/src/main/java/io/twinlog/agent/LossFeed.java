@@ -124,7 +124,8 @@ final class LossFeed {
                 answer.complete(!(event instanceof WatchEvent.Changes));
             }
         })) {
-            return answer.orTimeout(broker.db().timeout().toNanos(), TimeUnit.NANOSECONDS).join();
+            return answer.orTimeout(broker.db().timeout().toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
         }
     }
 
