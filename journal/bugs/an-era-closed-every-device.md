@@ -2,7 +2,7 @@
 
 **Fixed.** **Found by** the line `agents` of `twinlog faults all --tls`: 6,358 devices were closed without cause.
 
-**How it showed.** After `seats lost` or `--disk-restored`, brokers closed their devices as `user_in_doubt`. Five small nodes showed it too, with 1,152 in six eras. The first guess was that only a frozen or restarted agent did so. One that ran throughout did as well.
+**How it showed.** After `seats lost` or `--disk-restored`, brokers closed their devices as `user_in_doubt`. Five small nodes showed it too, with 1,152 in six eras. With the fix the same scenarios closed none. The first guess was that only a frozen or restarted agent did so. One that ran throughout did as well.
 
 **Cause.** An era erased the change log, since a watcher may hold a version of the history that was given up. A broker asks that log what its users lost during a gap, and closes all that it cannot vouch for. A paired site kept its log, but gave no watch a commit from before the era.
 
@@ -22,4 +22,4 @@ A replay also passes a divergence, and takes a moved commit that may have come b
 
 **Cost.** One kind of disk entry, one request, and a number in the log's outline. The old commits take their room until their retention ends.
 
-**Tests.** `EraTest`, and `ChangeLogTest.aReplayGetsWhatTheDisksKeptThroughTwoEras` with the five after it.
+**Tests.** `EraTest`, `MirrorRepairTest.aReplayNeedsNoGap`, and `ChangeLogTest.aReplayGetsWhatTheDisksKeptThroughTwoEras` with the five after it.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Mirror;
 import io.twinlog.client.WatchEvent;
 import io.twinlog.ports.FeatureLevel;
+import io.twinlog.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,23 @@ class MirrorRepairTest extends TamperedCluster {
 
         cluster.runFor(180 * SECOND);
         assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void aReplayNeedsNoGap() {
+        Version start = cluster.await(db.reads().versionAsync());
+        var _ = mirrorAWrongDiskRow();
+        cluster.verify();
+        cluster.runFor(10 * SECOND);
+        List<WatchEvent> watched = new ArrayList<>();
+        List<WatchEvent> replayed = new ArrayList<>();
+
+        cluster.await(db.watchAsync(List.of(DISK), start, watched::add));
+        cluster.await(db.replayAsync(DISK, start, replayed::add));
+        cluster.runFor(3 * SECOND);
+
+        assertThat(watched).anyMatch(WatchEvent.Gap.class::isInstance);
+        assertThat(replayed).isNotEmpty().allMatch(WatchEvent.Changes.class::isInstance);
     }
 
     private List<WatchEvent> gapsOn(SimulatedNode node, String table) {
