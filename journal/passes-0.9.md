@@ -48,5 +48,4 @@ The mends of the last ten have had no independent test.
 - While the lock manager's zone stalled on a crowded machine, sound zones were put on probation.
 - A first write with a time to live to 1,020 tables in one transaction timed out after 60 s.
 - A seat that was killed just after a table's drop kept 459 MiB of log, where the others kept under 10.
-- `audit --follow` repeats entries in a pair with a site at level 7.
 - Not tried: tenants' caps, 100,000 leases, 30,000 clients, a peer that dies in a scale-down, and eras or changes of seats under the record of clients.

@@ -583,6 +583,7 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A node that gets SIGTERM while it starts exits with 143](early-sigterm-exits-with-143.md) | A limit |
 | [A note for the trail can end with its node](a-note-ends-with-its-node.md) | Partly fixed |
+| [A reader of the trail repeats what a standby copied at level 7](a-reader-repeats-what-was-copied-at-level-7.md) | Open |
 | [A switch left a refusal in the trail, and `audit --follow` gave up at its start](a-switch-left-a-refusal-in-the-trail.md) | Fixed |
 | [`--epoch-above` refused an epoch that it had led to](the-flag-refused-an-epoch-that-it-led-to.md) | Fixed |
 | [`--where a==b` counted nothing](a-foreign-operator-counts-nothing.md) | Fixed |

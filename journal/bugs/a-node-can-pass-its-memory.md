@@ -23,6 +23,8 @@ The figures for the heap include 11 MiB of holes that the collector leaves, and 
 
 - A default of seven eighths for everybody made upgraded nodes too small for their tables.
 - Maps of leases outside the heap were judged on paper. They would have come out of the tables' room, so tables that had fitted might not.
+- Giving an upgraded or restored cluster the lower limit whenever its tables are below it was judged on paper. Tables are small off peak, and empty after a restore. At the next wave the cluster would refuse a fifth of the rows that it used to hold in 2 GiB, and nearly half in 1 GiB,
+  to avoid a kill that no run has shown. A backup does not say which limit its cluster had.
 
 ## What is left
 

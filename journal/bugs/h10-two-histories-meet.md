@@ -30,3 +30,6 @@
 A read replica of the losing side [exits and says why](a-replica-mixes-two-histories.md).
 
 **A second reading.** [The argument](../no-fix-arguments-store.md) stands for the commits that a rolled-back process loses, but the fork could be noticed. `RolledBackLeaderTest` is expected to fail.
+
+**Tried in vain.** A follower compared each entry that it was sent again with its own, which needs no new format. The test still failed: the leader probes with an empty append, the holder's position matches, and the entry is never sent again.
+A hash of the entry at that position, in the probe, would be enough while both still hold it. It changes a message of both logs, and a false alarm would cost an intact seat its vote. It was not built, since it saves no commit.

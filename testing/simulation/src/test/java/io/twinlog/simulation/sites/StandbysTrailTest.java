@@ -42,7 +42,7 @@ class StandbysTrailTest extends SiteScenario {
                                     .read(node.disk().changeLog().head().version()))
                     .thenAccept(page::complete);
         });
-        return pair.await(page);
+        return site.await(page);
     }
 
     private List<AuditEntry> entriesAfter(SimulatedCluster site, Version after, int limit) {
@@ -65,6 +65,29 @@ class StandbysTrailTest extends SiteScenario {
         return pair.at(site)
                 .tables()
                 .createAsync(Pair.definition(TableBuilder.diskTable(table)).build());
+    }
+
+    @Test
+    @KnownBug(journal = "a-reader-repeats-what-was-copied-at-level-7", failsWith = "the entries after that version")
+    void aReaderRepeatsNothingThatWasCopiedAtLevel7() {
+        try (Pair old = Pair.atLevel7()) {
+            old.follow();
+            old.await(old.at(old.east)
+                    .tables()
+                    .createAsync(Pair.definition(TableBuilder.diskTable("seen")).build()));
+            Version seen = old.await(old.at(old.east).reads().versionAsync());
+            old.await(old.at(old.east)
+                    .tables()
+                    .createAsync(
+                            Pair.definition(TableBuilder.diskTable("later")).build()));
+            old.west.runFor(5 * Time.SECOND);
+
+            assertThat(page(old.west, seen, 1000).entries())
+                    .as("the entries after that version")
+                    .filteredOn(entry -> entry.action().equals("create table"))
+                    .map(AuditEntry::target)
+                    .containsExactly("later");
+        }
     }
 
     @Test
