@@ -500,7 +500,7 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A cut-off old primary takes writes](a-cut-off-old-primary-takes-writes.md) | Open |
 | [An absent agent cannot judge a switch](an-absent-agent-cannot-judge-a-switch.md) | Open |
-| [A trim hides where a primary went back](a-trim-hides-where-a-primary-went-back.md) | Open |
+| [A trim hides where a primary went back](a-trim-hides-where-a-primary-went-back.md) | Fixed |
 | [An unmarked copy restores below a switch](an-unmarked-copy-restores-below-a-switch.md) | Open |
 | [A backup from before a standby restored below its epochs](a-backup-from-before-a-standby-restores-below-its-epochs.md) | Fixed |
 | [A busy node failed its operators' requests](a-busy-node-failed-its-operators.md) | Fixed |

@@ -5,6 +5,7 @@ import io.twinlog.ports.FeatureLevel;
 import io.twinlog.protocol.ByteSink;
 import io.twinlog.protocol.ErrorCode;
 import io.twinlog.protocol.Generations;
+import io.twinlog.protocol.StoredRow;
 import io.twinlog.protocol.Version;
 import io.twinlog.transactions.site.Holder;
 import io.twinlog.transactions.site.LinkNews;
@@ -17,6 +18,7 @@ import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
 import io.twinlog.transactions.state.SiteRecord.Phase;
 import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.TrimmedEnds;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -97,7 +99,8 @@ public final class SiteOperations implements Operation {
         } else if (request.needsLevel8() && !workspace.state.hasReached(FeatureLevel.RELEASE_0_9)) {
             throw SiteRequest.levelTooLow();
         } else if (request instanceof SiteRequest.ReadLost read) {
-            TrailRows.lostAmong(workspace, read.copiedThrough()).write(result);
+            TrimmedEnds trimmed = recordIn(workspace, false).marks().trimmed();
+            TrailRows.lostAmong(workspace, read.copiedThrough(), trimmed).write(result);
         } else if (request instanceof SiteRequest.TrimTrail trim) {
             trim(workspace.withLocks(), trim).write(result);
         } else if (request instanceof SiteRequest.ReadSchema) {
@@ -121,8 +124,13 @@ public final class SiteOperations implements Operation {
 
     /** The record's lock makes such commits take turns. Each notes how far it got, so its note outlasts all that it deletes. */
     private Version trim(LockingWorkspace workspace, SiteRequest.TrimTrail trim) {
-        var _ = recordIn(workspace, true);
-        Version reached = TrailRows.trim(workspace, trim.through(), trim.goesOn());
+        SiteRecord record = recordIn(workspace, true);
+        List<StoredRow> deleted = TrailRows.trim(workspace, trim.through(), trim.goesOn());
+        if (record.wasEverPaired() && !deleted.isEmpty()) {
+            SiteMarks marks = record.marks();
+            store(workspace, record.with(marks.with(TrailRows.endsAfter(marks.trimmed(), deleted))));
+        }
+        Version reached = deleted.isEmpty() ? Version.ZERO : TrailRows.versionOf(deleted.getLast());
         workspace.note(
                 reached.equals(Version.ZERO)
                         ? List.of()

@@ -7,6 +7,7 @@ import io.twinlog.protocol.Version;
 import io.twinlog.transactions.state.AuditTrail;
 import io.twinlog.transactions.state.LostCopies;
 import io.twinlog.transactions.state.TableRef;
+import io.twinlog.transactions.state.TrimmedEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,13 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and deletes rows of the {@link AuditTrail}. A row can be seen once its commit is in the table store. */
 final class TrailRows {
-    /** The site's record keeps a fingerprint of each. */
-    private static final int MOST_MOVED_NOTES = 1000;
-
     private TrailRows() {}
 
-    /** Deletes the oldest rows, as many as one commit takes. Returns the version of the last, or zero if there is none that old. */
-    static Version trim(LockingWorkspace workspace, Version through, boolean goesOn) {
+    /** Deletes the oldest rows, as many as one commit takes. Returns them. */
+    static List<StoredRow> trim(LockingWorkspace workspace, Version through, boolean goesOn) {
         if (through.compareTo(new Version(workspace.state.epoch(), workspace.state.position())) > 0) {
             throw ErrorCode.BAD_REQUEST.failure("this site has not reached version " + through);
         }
@@ -33,26 +31,43 @@ final class TrailRows {
         }
         List<StoredRow> rows = seen.stream().filter(isOld).toList();
         rows.forEach(row -> workspace.repeat(TableRef.AUDIT_TRAIL, row.key(), null));
-        return rows.isEmpty() ? Version.ZERO : versionOf(rows.getLast());
+        return rows;
+    }
+
+    static TrimmedEnds endsAfter(TrimmedEnds before, List<StoredRow> deleted) {
+        TrimmedEnds ends = before;
+        for (StoredRow row : deleted) {
+            ends = versionOf(row).isBound() ? ends.pastMoved(fingerprintsIn(row)) : ends.past(versionOf(row));
+        }
+        return ends;
+    }
+
+    private static List<Integer> fingerprintsIn(StoredRow row) {
+        return AuditTrail.notesIn(row.value()).stream()
+                .map(note -> LostCopies.fingerprint(note.timeMillis(), note.action(), note.target()))
+                .toList();
     }
 
     /**
-     * Disks that go back lose the end of a history, and go on in a later epoch. So all after the last row that is left is lost, but
+     * Disks that go back lose the end of a history, and go on in a later epoch. So all after the last row that is left or was trimmed is lost, but
      * for the commits that a reset has moved to their epoch's end. If no such row is near, nothing is known to be lost.
      */
-    static LostCopies lostAmong(Workspace workspace, Version copiedThrough) {
+    static LostCopies lostAmong(Workspace workspace, Version copiedThrough, TrimmedEnds trimmed) {
         byte[] end = new Version(copiedThrough.epoch() + 1, 0).toBytes();
+        List<StoredRow> rows = page(workspace, end, true, met -> versionOf(met).isBound());
         List<Integer> moved = new ArrayList<>();
-        for (StoredRow row : page(workspace, end, true, met -> versionOf(met).isBound())) {
-            Version version = versionOf(row);
-            if (!version.isBound() && version.compareTo(copiedThrough) < 0 && moved.size() <= MOST_MOVED_NOTES) {
-                return new LostCopies(version, copiedThrough, moved);
+        for (StoredRow row : rows) {
+            if (!versionOf(row).isBound()) {
+                return new TrimmedEnds.End(versionOf(row), moved).lostThrough(copiedThrough);
             }
-            AuditTrail.notesIn(row.value())
-                    .forEach(
-                            note -> moved.add(LostCopies.fingerprint(note.timeMillis(), note.action(), note.target())));
+            moved.addAll(fingerprintsIn(row));
         }
-        return LostCopies.NONE;
+        boolean hasEarlierRows = !rows.isEmpty()
+                && !page(workspace, rows.getLast().key(), true, _ -> false).isEmpty();
+        return trimmed.lastBy(copiedThrough.epoch())
+                .filter(_ -> !hasEarlierRows)
+                .map(last -> last.followedBy(moved).lostThrough(copiedThrough))
+                .orElse(LostCopies.NONE);
     }
 
     /** Its range begins with the table, since a lock would read any other start as columns. */
@@ -69,7 +84,7 @@ final class TrailRows {
         return rows;
     }
 
-    private static Version versionOf(StoredRow row) {
+    static Version versionOf(StoredRow row) {
         return Version.fromBytes(row.key());
     }
 }

@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * @param discarded the commits of its own that it has given up for a new copy
  * @param lost the same for what it had copied
  */
-public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> discarded, List<LostCopies> lost) {
-    public static final SiteMarks NONE = new SiteMarks(0, 0, List.of(), List.of());
+public record SiteMarks(
+        long forcedEpoch, long confirmedEpoch, List<Discarded> discarded, List<LostCopies> lost, TrimmedEnds trimmed) {
+    public static final SiteMarks NONE = new SiteMarks(0, 0, List.of(), List.of(), TrimmedEnds.NONE);
 
     /** Each discard takes a generation, and there are no more of those. */
     private static final int MOST_DISCARDED = 450;
@@ -23,24 +24,29 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
     public record Discarded(Version after, Version through) {}
 
     public SiteMarks forcedAt(long epoch) {
-        return new SiteMarks(Math.max(forcedEpoch, epoch), confirmedEpoch, discarded, lost);
+        return new SiteMarks(Math.max(forcedEpoch, epoch), confirmedEpoch, discarded, lost, trimmed);
     }
 
     public SiteMarks confirmedIn(long epoch) {
-        return new SiteMarks(forcedEpoch, epoch, discarded, lost);
+        return new SiteMarks(forcedEpoch, epoch, discarded, lost, trimmed);
     }
 
     public SiteMarks discarding(Version after, Version through) {
-        return new SiteMarks(forcedEpoch, confirmedEpoch, latestWith(discarded, new Discarded(after, through)), lost);
+        return new SiteMarks(
+                forcedEpoch, confirmedEpoch, latestWith(discarded, new Discarded(after, through)), lost, trimmed);
     }
 
     public SiteMarks losing(LostCopies copies) {
         return copies.equals(LostCopies.NONE)
                 ? this
-                : new SiteMarks(forcedEpoch, confirmedEpoch, discarded, latestWith(lost, copies));
+                : new SiteMarks(forcedEpoch, confirmedEpoch, discarded, latestWith(lost, copies), trimmed);
     }
 
-    private static <T> List<T> latestWith(List<T> earlier, T next) {
+    public SiteMarks with(TrimmedEnds next) {
+        return new SiteMarks(forcedEpoch, confirmedEpoch, discarded, lost, next);
+    }
+
+    static <T> List<T> latestWith(List<T> earlier, T next) {
         return Stream.concat(earlier.stream().skip(earlier.size() < MOST_DISCARDED ? 0 : 1), Stream.of(next))
                 .toList();
     }
@@ -59,7 +65,8 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
                             range.after.write(to);
                             range.through.write(to);
                         })
-                        .writeList(lost, LostCopies::write);
+                        .writeList(lost, LostCopies::write)
+                        .writeList(trimmed.ends(), TrimmedEnds.End::write);
     }
 
     static SiteMarks read(ByteSource in) {
@@ -68,7 +75,8 @@ public record SiteMarks(long forcedEpoch, long confirmedEpoch, List<Discarded> d
                         in.readVarLong(),
                         in.readVarLong(),
                         in.readList(from -> new Discarded(Version.read(from), Version.read(from))),
-                        in.readList(LostCopies::read))
+                        in.readList(LostCopies::read),
+                        new TrimmedEnds(in.readList(TrimmedEnds.End::read)))
                 : NONE;
     }
 }

@@ -17,6 +17,7 @@ import io.twinlog.transactions.state.SchemaChange;
 import io.twinlog.transactions.state.SiteMarks;
 import io.twinlog.transactions.state.SiteProgress;
 import io.twinlog.transactions.state.SiteRecord;
+import io.twinlog.transactions.state.TrimmedEnds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,14 @@ class SiteRequestTest {
                 "why",
                 random.nextBoolean()
                         ? SiteMarks.NONE
-                        : new SiteMarks(number(), number(), List.of(), List.of())
+                        : new SiteMarks(
+                                        number(),
+                                        number(),
+                                        List.of(),
+                                        List.of(),
+                                        TrimmedEnds.NONE
+                                                .past(new Version(number(), 7))
+                                                .pastMoved(List.of(-3)))
                                 .losing(lost())
                                 .discarding(new Version(number(), 1), new Version(number(), 2)));
     }
