@@ -7,7 +7,7 @@ Each was read by somebody who had not written it, and tried against a refusal an
 | [A former user keeps a claim after a restore](bugs/a-restore-gives-an-id-to-its-former-user.md) | Falls. Fixed |
 | [A replaced session keeps its stamp](bugs/a-replaced-session-keeps-its-stamp.md) | Falls. Fixed |
 | [A send meets its queue's replacement](bugs/a-send-meets-its-queues-replacement.md) | Falls. Partly fixed |
-| [A message that was routed in doubt reaches a successor](bugs/a-message-routed-in-doubt-has-no-generation.md) | Falls to a refusal. Open |
+| [A message that was routed in doubt reaches a successor](bugs/a-message-routed-in-doubt-has-no-generation.md) | Falls to a refusal. Partly fixed |
 | [A message of QoS 2 that never arrived is set aside](bugs/an-old-backlog-repeats-qos-2.md) | Stands |
 | [The journal holds the passwords of held wills](bugs/a-rehash-loses-a-held-will.md) | Stands |
 | [Messages that permissions hold back stay in their queue](bugs/held-back-messages-stay-in-their-queue.md) | Stands |
@@ -33,7 +33,8 @@ The two runs of the argument do look alike, but it assumes that the send must su
 | Set aside what cannot be shown to be later than the deletion | Takes from a live subscription all that was sent during the cut, where today's rule errs by a tenth of it |
 | Set aside only what lies within the bound's error of the deletion | Errs in a window of the same width, and there keeps an acknowledged message from a live subscription |
 
-None was built. The first trades one early message, which its consumer was allowed to read, for an outage of the address. So this is an open bug with a known fix, and has a test that is expected to fail.
+The first trades one early message, which its consumer was allowed to read, for an outage of the address. So it was built only for a broker that has not reached Twinlog since its start, where the error had no bound.
+A sixth option was built for the rest: the message gets the time of the news that raised the doubt, which stops the error from growing with the outage. What remains is an open bug with a known fix, and has a test that is expected to fail.
 
 ## A message of QoS 2 that may have arrived
 

@@ -7,9 +7,10 @@
 **Cause.** Artemis chooses a message's queues before a plugin sees them. The choice may have the old queue, or neither the old nor the new, so the plugin refuses the message rather than lose it.
 
 **Fix.** A replacement waits for the sends to its address that are under way, and holds new ones back (`Replacements`). A send whose choice has the successor passes. A second choice would have run the address's diverts twice.
+A send that has stalled with the old queue in its choice gets the successor in its place, if both are anycast queues and the successor would take it.
 
 **Cost.** A read lock for each send on a broker that shares queues.
 
-**What is left.** The wait ends after a second, since no plugin hears of a send that a later one refuses. So a send that stalls for longer can still be refused, as can a message that Artemis itself moves there, and one that meets a queue's deletion.
+**What is left.** The wait ends after a second, since no plugin hears of a send that a later one refuses. So a send that stalls for longer is still refused if the queue is a subscription, or if its choice falls into the gap itself. So is one that meets a queue's deletion.
 
-**Tests.** `ReplacementsTest`, and `SharedQueuesTest.aSendThatMeetsAReplacementGoesToTheNewQueue`. `soDoesOneThatStallsAfterItsQueuesWereChosen` is expected to fail.
+**Tests.** `ReplacementsTest`, and in `SharedQueuesTest`, `aSendThatMeetsAReplacementGoesToTheNewQueue` and `soDoesOneThatStallsAfterItsQueuesWereChosen`. `andOneWhoseQueueIsDeletedMeanwhile` is expected to fail.

@@ -23,12 +23,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.message.impl.CoreMessage;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
+import org.apache.activemq.artemis.core.server.RoutingContext;
 import org.apache.activemq.artemis.core.server.ServerSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,7 @@ final class BroughtSessions {
 
     private static final int IDS_AT_ONCE = 64;
 
-    /** @param queues the names of those that are no group's. Artemis makes only the ones that have messages */
+    /** @param queues the names of those that are no group's. Some may not exist */
     private record Brought(long expiresAtMillis, String stamp, Set<String> queues) {
         static Brought parse(String text) {
             List<String> items = Stream.of(text.split(",", -1))
@@ -106,6 +108,33 @@ final class BroughtSessions {
         return known.get(clientId) != null;
     }
 
+    Set<String> queueNames() {
+        return clientIds().stream()
+                .flatMap(clientId -> find(clientId).stream())
+                .flatMap(session -> session.queues.stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether a queue of this broker's own outdated session must outlast that, since a brought one's backlog goes there too. */
+    boolean inherits(String clientId, Queue queue) {
+        // A session is on record before it stops arriving.
+        List<Brought> heirs = new ArrayList<>();
+        arriving.values()
+                .forEach(sessions -> Optional.ofNullable(sessions.get(clientId)).ifPresent(heirs::add));
+        find(clientId).ifPresent(heirs::add);
+        heirs.removeIf(session -> !session.queues.contains(queue.getName().toString()));
+        if (!heirs.isEmpty() && retired.gates.isShut(queue)) {
+            return true;
+        }
+        // This broker may have yet to hear of the move.
+        boolean isInherited =
+                heirs.stream().anyMatch(session -> audit.beganBefore(stamps.lastOf(clientId), session.stamp));
+        if (isInherited) {
+            retired.gates.addGate(queue);
+        }
+        return isInherited;
+    }
+
     private Optional<Brought> find(String clientId) {
         return Optional.ofNullable(known.get(clientId)).map(Brought::parse);
     }
@@ -134,6 +163,19 @@ final class BroughtSessions {
         }
     }
 
+    /** The sender asks for each queue's ID, and a subscription to {@code #} would get the answers too. */
+    void beforeRoute(Message message, RoutingContext route) {
+        ServerSession sender = route.getServerSession();
+        SimpleString address = route.getAddress(message);
+        if (sender != null
+                && address.startsWith(server.getConfiguration().getManagementAddress())
+                && message.containsProperty(ManagementHelper.HDR_OPERATION_SUCCEEDED)
+                && ScaleDowns.isSender(server, sender)) {
+            route.getContexListing().keySet().retainAll(Set.of(address));
+            route.setReusable(false);
+        }
+    }
+
     private void onRecord(ServerSession sender, MQTTSessionState state, String stamp) {
         String clientId = state.getClientId();
         int seconds = state.getClientSessionExpiryInterval();
@@ -152,17 +194,28 @@ final class BroughtSessions {
     }
 
     void onClosed(ServerSession session) {
-        Map<String, Brought> arrived = arriving.remove(session.getName());
+        Map<String, Brought> arrived = arriving.get(session.getName());
         if (arrived != null) {
-            var unused = BrokerTask.start(server, () -> adopt(arrived)).exceptionally(failure -> {
-                LoggerFactory.getLogger(BroughtSessions.class)
-                        .warn("The sessions of a scale-down wait for the next audit: {}", failure.toString());
-                return null;
-            });
+            var unused = BrokerTask.start(server, () -> adopt(session.getName(), arrived))
+                    .exceptionally(failure -> {
+                        LoggerFactory.getLogger(BroughtSessions.class)
+                                .warn("The sessions of a scale-down wait for the next audit: {}", failure.toString());
+                        return null;
+                    });
         }
     }
 
-    private void adopt(Map<String, Brought> arrived) throws Exception {
+    private void adopt(String sender, Map<String, Brought> arrived) throws Exception {
+        try {
+            record(arrived);
+        } finally {
+            arriving.remove(sender);
+        }
+        audit.add(List.copyOf(arrived.keySet()), this::stampOf);
+        review();
+    }
+
+    private void record(Map<String, Brought> arrived) throws Exception {
         for (var each : arrived.entrySet()) {
             String clientId = each.getKey();
             Brought session = find(clientId).map(each.getValue()::withQueuesOf).orElse(each.getValue());
@@ -172,8 +225,6 @@ final class BroughtSessions {
                 retired.endIfShutForGood(queue);
             }
         }
-        audit.add(List.copyOf(arrived.keySet()), this::stampOf);
-        review();
     }
 
     /** As {@link SessionStamps#of}. A brought session counts unless the broker has one of its own. */
@@ -228,7 +279,14 @@ final class BroughtSessions {
         if (session == null || endIfDue(clientId, fate)) {
             return;
         }
-        if (hasOwnSession(clientId) && unclaimedOf(session).isEmpty()) {
+        StoredSession own = ownSession(clientId).orElse(null);
+        if (own != null && fate == Fate.CURRENT && !session.stamp.equals(SessionStamps.NONE)) {
+            for (Queue queue : queuesOf(session)) {
+                retired.handOver(own, queue);
+            }
+        } else if (own != null
+                && unclaimedOf(session).isEmpty()
+                && queuesOf(session).stream().noneMatch(retired.gates::isShut)) {
             forget(clientId);
         } else if (fate == Fate.OUTDATED) {
             for (Queue queue : unclaimedOf(session)) {
@@ -318,18 +376,27 @@ final class BroughtSessions {
     }
 
     private boolean hasOwnSession(String clientId) {
-        return StoredSession.whileRunning(server, () -> StoredSession.of(server, clientId))
-                .isPresent();
+        return ownSession(clientId).isPresent();
+    }
+
+    private Optional<StoredSession> ownSession(String clientId) {
+        return StoredSession.whileRunning(server, () -> StoredSession.of(server, clientId));
+    }
+
+    private List<Queue> queuesOf(Brought session) {
+        return session.queues.stream()
+                .map(name -> Routes.queue(server, SimpleString.of(name)))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Those that no session of this broker has. */
     private List<Queue> unclaimedOf(Brought session) {
         return StoredSession.whileRunning(
                 server,
-                () -> session.queues.stream()
-                        .map(name -> Routes.queue(server, SimpleString.of(name)))
-                        .filter(Objects::nonNull)
-                        .filter(queue -> QueueGates.isMadeByAPeer(server, queue.getQueueConfiguration())
+                () -> queuesOf(session).stream()
+                        .filter(queue -> (retired.gates.hasGate(queue)
+                                        || QueueGates.isMadeByAPeer(server, queue.getQueueConfiguration()))
                                 && !subscriptions.isUsedBesides(any -> false, queue))
                         .toList());
     }

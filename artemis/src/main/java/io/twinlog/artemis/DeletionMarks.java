@@ -29,6 +29,7 @@ import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.core.server.management.Notification;
 import org.apache.activemq.artemis.core.server.management.NotificationListener;
 import org.apache.activemq.artemis.json.JsonObject;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message may wait in a bridge until its subscription has been deleted and has a successor. So it is marked with the {@link
@@ -37,7 +38,7 @@ import org.apache.activemq.artemis.json.JsonObject;
  *
  * <p>Any news of a queue or a consumer of that name leaves the marking to {@link LateMarks} until the row has been read
  * again. So Artemis alone would have sent a marked message to no successor. In case that read comes too late, the message also gets
- * the cluster's time, which shows a deletion to be later than it.
+ * the cluster's time of that news, which shows a deletion to be later than all that this broker has heard of.
  */
 final class DeletionMarks implements NotificationListener {
     /** The sender's other queues share the message, and JMS hides a property with this prefix. */
@@ -59,6 +60,9 @@ final class DeletionMarks implements NotificationListener {
 
     /** The names that may be those of subscriptions, whether or not they are known. */
     private final Set<String> followed = ConcurrentHashMap.newKeySet();
+
+    /** The latest that the cluster's time can have been at the last news of each of those. */
+    private final Map<String, Generation> newsTimes = new ConcurrentHashMap<>();
 
     DeletionMarks(ActiveMQServer server, Queues queues) {
         this.server = server;
@@ -86,12 +90,13 @@ final class DeletionMarks implements NotificationListener {
         if (found == null || !server.getConfiguration().isClustered()) {
             known.remove(name);
             followed.remove(name);
+            newsTimes.remove(name);
         } else {
+            queues.keepTime();
             followed.add(name);
             if (known.replace(name, Optional.of(found)) != null) {
                 late.afterRead(name, found.latest());
             }
-            queues.keepTime();
         }
     }
 
@@ -105,10 +110,39 @@ final class DeletionMarks implements NotificationListener {
         if (news.getType() == CoreNotificationType.BINDING_ADDED
                 || news.getType() == CoreNotificationType.CONSUMER_CREATED) {
             SimpleString name = news.getProperties().getSimpleStringProperty(ManagementHelper.HDR_ROUTING_NAME);
-            if (name != null && known.remove(name.toString()) != null) {
-                queues.onChange(name.toString());
+            if (name != null) {
+                onNews(name.toString());
             }
         }
+    }
+
+    private void onNews(String name) {
+        newsTimes.compute(name, (same, earlier) -> followed.contains(name) ? timeFor(name) : null);
+        if (known.remove(name) != null) {
+            queues.onChange(name);
+        }
+    }
+
+    private @Nullable Generation timeFor(String name) {
+        return queues.time()
+                .map(time -> Generation.atTime(name, time.cluster(), time.atMost()))
+                .orElse(null);
+    }
+
+    /** Whether the broker has subscriptions in doubt, and has yet to reach Twinlog. */
+    boolean lacksTime() {
+        return queues.time().isEmpty() && !followed.isEmpty();
+    }
+
+    /** Whether the address has a subscription, on any broker, for which a message would get no time. */
+    boolean lacksTimeFor(Message message, RoutingContext route) throws Exception {
+        Bindings all = lacksTime() && route.getRoutingType() != RoutingType.ANYCAST
+                ? Routes.of(server).getExistingBindingsForRoutingAddress(route.getAddress(message))
+                : null;
+        return all != null
+                && all.getBindings().stream()
+                        .anyMatch(queue ->
+                                followed.contains(queue.getRoutingName().toString()));
     }
 
     /** A peer's marks stay, since a copy may pass the message on. Any others are from an earlier life of the message. */
@@ -156,7 +190,7 @@ final class DeletionMarks implements NotificationListener {
         if (followed.contains(name)
                 && known.getOrDefault(name, Optional.empty()).isEmpty()) {
             marks.add(late.placeholderFor(name));
-            queues.time().ifPresent(time -> marks.add(Generation.atTime(name, time.cluster(), time.atMost())));
+            Optional.ofNullable(newsTimes.computeIfAbsent(name, this::timeFor)).ifPresent(marks::add);
         }
         // A read that has ended meanwhile may have missed the placeholder.
         return known.getOrDefault(name, Optional.empty());

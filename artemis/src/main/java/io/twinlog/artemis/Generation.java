@@ -29,7 +29,7 @@ record Generation(long tag, long deletions) {
                 UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits() ^ cluster, deletions);
     }
 
-    /** A subscription has the time of the deletion before it, and a message the latest time at which it can have been routed. */
+    /** A subscription has the time of the deletion before it, and a message the latest at which its sender can have heard of one. */
     static Generation atTime(String name, long cluster, long millis) {
         return new Generation(~of(name, cluster, 0).tag, millis);
     }

@@ -67,7 +67,7 @@ final class QueueGates {
     }
 
     private List<Queue> known() {
-        return all().filter(queue -> gates.get(keyOf(queue)) != null).toList();
+        return all().filter(this::hasGate).toList();
     }
 
     private Stream<Queue> all() {
@@ -86,7 +86,7 @@ final class QueueGates {
     /** @param isOfASession whether an MQTT session is known to have it. Otherwise its filter may be a selector that only looks shut */
     boolean isShutForGood(Queue queue, boolean isOfASession) {
         QueueConfiguration settings = queue.getQueueConfiguration();
-        return gates.get(keyOf(queue)) == null
+        return !hasGate(queue)
                 && (isCopyOfAShutOne(settings)
                         || (isOfASession
                                 && String.valueOf(settings.getFilterString()).startsWith(SHUT_BY_0_8)
@@ -148,6 +148,15 @@ final class QueueGates {
 
     boolean isShut(Queue queue) {
         return firstLate(queue).isPresent();
+    }
+
+    void addGate(Queue queue) {
+        gates.putIfAbsent(keyOf(queue), REOPENED);
+    }
+
+    /** Only an MQTT subscription's queue has one, and not before it is shut or passes to a brought session. */
+    boolean hasGate(Queue queue) {
+        return gates.get(keyOf(queue)) != null;
     }
 
     /** Empty if the queue is open. */

@@ -18,6 +18,7 @@ import org.apache.activemq.artemis.api.core.ActiveMQNonExistentQueueException;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.filter.Filter;
 import org.apache.activemq.artemis.core.io.IOCallback;
 import org.apache.activemq.artemis.core.paging.cursor.PageSubscription;
 import org.apache.activemq.artemis.core.postoffice.DuplicateIDCache;
@@ -77,9 +78,14 @@ final class QueueTraffic {
             replacements.requireWholeChoice(route.getAddress(message), sharedQueuesOf(route), gapsBefore);
         } catch (ActiveMQException refusal) {
             afterRoute(message, route);
-            Optional.ofNullable(route.getTransaction()).ifPresent(open -> fail(open, refusal));
-            throw refusal;
+            throw refuse(route, refusal);
         }
+    }
+
+    /** Gives the refusal to throw. */
+    static ActiveMQException refuse(RoutingContext route, ActiveMQException refusal) {
+        Optional.ofNullable(route.getTransaction()).ifPresent(open -> fail(open, refusal));
+        return refusal;
     }
 
     /** Artemis makes no queue for an address if another's has that name, and would drop the message. */
@@ -114,13 +120,34 @@ final class QueueTraffic {
         entrance.expected.add(message);
         if (entrance.isOpen()) {
             return;
-        } else if (queue.getRoutingType() == RoutingType.ANYCAST) {
+        }
+        Queue successor = Optional.ofNullable(Routes.queue(server, queue.getName()))
+                .filter(next -> takesOver(next, queue, message))
+                .orElse(null);
+        if (successor == null && queue.getRoutingType() == RoutingType.ANYCAST) {
             throw hasEnded(queue);
         }
-        // The subscription has ended, and the address's others still get the message.
+        // If a subscription has ended, the address's others still get the message.
         RouteContextList chosen = route.getContextListing(queue.getAddress());
         chosen.getDurableQueues().remove(queue);
         chosen.getNonDurableQueues().remove(queue);
+        route.setReusable(false);
+        if (successor != null) {
+            route.addQueue(queue.getAddress(), successor);
+            enter(successor, message, route);
+        }
+    }
+
+    /** Whether Artemis would now choose it in place of the ended queue. A subscription's successor is another subscription. */
+    private static boolean takesOver(Queue successor, Queue ended, Message message) {
+        Filter filter = successor.getFilter();
+        return !successor.getID().equals(ended.getID())
+                && successor.getAddress().equals(ended.getAddress())
+                && ended.getRoutingType() == RoutingType.ANYCAST
+                && successor.getRoutingType() == RoutingType.ANYCAST
+                && successor.isEnabled()
+                && !(successor.isPurgeOnNoConsumers() && successor.getConsumerCount() == 0)
+                && (filter == null || filter.match(message));
     }
 
     void afterRoute(Message message, RoutingContext route) {

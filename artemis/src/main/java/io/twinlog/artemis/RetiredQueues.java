@@ -126,6 +126,31 @@ final class RetiredQueues {
         offers.remove(queue.getName());
     }
 
+    /** The broker's clients have gone, and their next sessions will be new ones. */
+    void beforeScaleDown() throws Exception {
+        for (MQTTSessionState session :
+                MQTTStateManager.getInstance(server).getSessionStates().values()) {
+            for (Queue queue : queuesOf(session)) {
+                setAside(queue, unfitFor(session, queue));
+            }
+        }
+    }
+
+    /** Takes the queue from an outdated session, and opens it for the later one that a scale-down has brought. */
+    void handOver(StoredSession older, Queue queue) throws Exception {
+        MQTTSessionState session = older.state();
+        synchronized (session) {
+            List<String> filters = subscriptions.filtersOn(queue.getName(), session);
+            if (!filters.isEmpty() && !session.isAttached() && older.isStillStored() && gates.isShut(queue)) {
+                setAside(queue, unfitFor(session, queue));
+                older.leave(filters, queue.getName());
+                synchronized (server.getPostOffice()) {
+                    revive(queue);
+                }
+            }
+        }
+    }
+
     /** For a queue that is in no stored session here. */
     void setLateAside(Queue queue) throws Exception {
         if (gates.isShut(queue)) {
@@ -201,13 +226,20 @@ final class RetiredQueues {
         return gates.isShut(queue) && !subscriptions.isUsedBesides(clientId::equals, queue);
     }
 
-    /** Retires them again after a start, and ends those that were on offer. Call it once the sessions are loaded. */
-    void load() throws Exception {
+    /**
+     * Retires them again after a start, and ends those that were on offer. Call it once the sessions are loaded.
+     *
+     * @param brought the names of the queues of sessions that Artemis may not have loaded
+     */
+    void load(Set<String> brought) throws Exception {
         List<Queue> shut = gates.load();
         Set<Queue> stored = MQTTStateManager.getInstance(server).getSessionStates().values().stream()
                 .flatMap(session -> queuesOf(session).stream())
                 .collect(Collectors.toSet());
-        shut.stream().filter(queue -> !stored.contains(queue)).forEach(this::destroy);
+        shut.stream()
+                .filter(queue -> !stored.contains(queue)
+                        && !brought.contains(queue.getName().toString()))
+                .forEach(this::destroy);
         for (Queue deaf : gates.shutForGood(stored::contains)) {
             endAndSetAside(deaf);
         }
@@ -270,7 +302,7 @@ final class RetiredQueues {
         }
     }
 
-    private void setAside(Queue queue, Predicate<Message> which) throws Exception {
+    void setAside(Queue queue, Predicate<Message> which) throws Exception {
         server.getStorageManager().waitOnOperations();
         Filter late = new MessageFilter(which);
         if ((QueueTraffic.countWithArrivals(queue) == 0 && !QueueTraffic.mayHavePages(queue)) || !hasAny(queue, late)) {

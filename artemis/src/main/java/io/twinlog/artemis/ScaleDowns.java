@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -11,11 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.SimpleString;
+import org.apache.activemq.artemis.core.message.impl.CoreMessage;
+import org.apache.activemq.artemis.core.postoffice.Bindings;
+import org.apache.activemq.artemis.core.postoffice.impl.LocalQueueBinding;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerSession;
-import org.apache.activemq.artemis.core.server.cluster.ha.PrimaryOnlyPolicy;
 import org.apache.activemq.artemis.core.server.impl.ServerSessionImpl;
 
 /** Knows the messages of a peer that scales down. */
@@ -33,9 +36,12 @@ final class ScaleDowns {
     private ScaleDowns() {}
 
     static boolean isSender(ActiveMQServer server, ServerSession session) {
-        return session instanceof ServerSessionImpl sender
-                && !(boolean) PRE_ACKNOWLEDGES.get(sender)
-                && server.getConfiguration().getClusterUser().equals(sender.getUsername());
+        return !mayBeABridge(session)
+                && server.getConfiguration().getClusterUser().equals(session.getUsername());
+    }
+
+    static boolean mayBeABridge(ServerSession session) {
+        return !(session instanceof ServerSessionImpl sender) || (boolean) PRE_ACKNOWLEDGES.get(sender);
     }
 
     /** The queues that such a sender's message is for. */
@@ -48,9 +54,17 @@ final class ScaleDowns {
         for (var each = ByteBuffer.wrap(route).asLongBuffer(); each.hasRemaining(); ) {
             ids.add(each.get());
         }
-        return new Permissions(server)
-                .queuesOn(message.getAddressSimpleString()).stream()
-                        .filter(queue -> ids.contains(queue.getID()))
+        Bindings all;
+        try {
+            all = Routes.of(server).getBindingsForRoutingAddress(message.getAddressSimpleString());
+        } catch (Exception refusedByArtemisToo) {
+            return List.of();
+        }
+        return all == null
+                ? List.of()
+                : all.getBindings().stream()
+                        .filter(binding -> binding instanceof LocalQueueBinding && ids.contains(binding.getID()))
+                        .map(binding -> (Queue) binding.getBindable())
                         .toList();
     }
 
@@ -68,21 +82,26 @@ final class ScaleDowns {
         return server.getNodeID().toString().getBytes(UTF_8);
     }
 
-    /** For a broker that has begun to stop. If it scales down, its sessions' records take their stamps along. */
-    static void stampRecords(ActiveMQServer server, SessionStamps stamps) {
-        boolean scalesDown = server.getHAPolicy() instanceof PrimaryOnlyPolicy policy
-                && policy.getScaleDownPolicy() != null
-                && policy.getScaleDownPolicy().isEnabled();
-        Queue records = scalesDown ? server.locateQueue(MQTTUtil.MQTT_SESSION_STORE) : null;
+    /** Those of the sessions that this broker has stored, whether or not it has loaded them. */
+    static List<CoreMessage> recordsOf(ActiveMQServer server) {
+        List<CoreMessage> found = new ArrayList<>();
+        Queue records = server.locateQueue(MQTTUtil.MQTT_SESSION_STORE);
         if (records != null) {
             try (var all = records.browserIterator()) {
                 all.forEachRemaining(reference -> {
-                    Message record = reference.getMessage();
-                    String clientId = Objects.toString(record.getStringProperty(Message.HDR_LAST_VALUE_NAME), "");
-                    record.putStringProperty(STAMP, stamps.lastOf(clientId));
+                    if (reference.getMessage() instanceof CoreMessage record) {
+                        found.add(record);
+                    }
                 });
             }
         }
+        return found;
+    }
+
+    /** It takes its session's stamp along. */
+    static void stamp(Message record, SessionStamps stamps) {
+        String clientId = Objects.toString(record.getStringProperty(Message.HDR_LAST_VALUE_NAME), "");
+        record.putStringProperty(STAMP, stamps.lastOf(clientId));
     }
 
     static String stampIn(Message record) {

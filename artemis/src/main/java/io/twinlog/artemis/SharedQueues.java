@@ -164,9 +164,26 @@ final class SharedQueues implements AutoCloseable {
         }
     }
 
+    void beforeSend(ServerSession session, Message message) {
+        if (marks.lacksTime() && maySendAgain(session)) {
+            try {
+                var unused = twinlog.await(queues::firstTime);
+            } catch (TimeoutException outage) {
+                // Only a message for a subscription needs it.
+            }
+        }
+        traffic.replacements.beforeSend(message.getAddressSimpleString());
+    }
+
+    private boolean maySendAgain(@Nullable ServerSession sender) {
+        return sender != null && !isAnotherBroker(sender) && !ScaleDowns.mayBeABridge(sender);
+    }
+
     void beforeRoute(Message message, RoutingContext route) throws ActiveMQException {
+        boolean isUntimed = false;
         if (server.getConfiguration().isClustered()) {
             try {
+                isUntimed = marks.lacksTimeFor(message, route) && maySendAgain(route.getServerSession());
                 BooleanSupplier isFromAPeer = () -> isAnotherBroker(route.getServerSession());
                 for (var mark : DeletionMarks.take(message, isFromAPeer).entrySet()) {
                     Queue copy = clusteredCopy(mark.getKey()).orElse(null);
@@ -181,6 +198,12 @@ final class SharedQueues implements AutoCloseable {
                 LoggerFactory.getLogger(SharedQueues.class)
                         .warn("A message cannot be kept from a deleted subscription", failure);
             }
+        }
+        if (isUntimed) {
+            throw QueueTraffic.refuse(
+                    route,
+                    new ActiveMQIllegalStateException(
+                            "the address has a shared subscription, and this broker has not reached Twinlog since its start"));
         }
         traffic.beforeRoute(message, route);
     }

@@ -116,7 +116,7 @@ final class Store implements AutoCloseable {
             auditor.stamps().forgetReplaced();
             new StoredQueueSplit(server, subscriptions).run();
             subscriptions.markStored();
-            retired.load();
+            retired.load(shelf.brought().queueNames());
             if (hasSessions) {
                 ended.catchUp();
             }
@@ -131,7 +131,7 @@ final class Store implements AutoCloseable {
     void onLateStart() {
         auditor.stamps().forgetReplaced();
         try {
-            retired.load();
+            retired.load(shelf.brought().queueNames());
         } catch (Exception failure) {
             throw new IllegalStateException(failure);
         }

@@ -88,10 +88,23 @@ record StoredSession(ActiveMQServer server, MQTTStateManager manager, MQTTSessio
 
     void storeAgain() throws Exception {
         synchronized (state) {
-            if (state.equals(manager.getSessionStateIfExists(state.getClientId()))) {
+            if (isStillStored()) {
                 manager.storeDurableState(state);
             }
         }
+    }
+
+    boolean isStillStored() {
+        return state.equals(manager.getSessionStateIfExists(state.getClientId()));
+    }
+
+    /** Ends these subscriptions, and leaves their queue. The caller holds the session's lock. */
+    void leave(List<String> filters, SimpleString queue) throws Exception {
+        for (String filter : filters) {
+            state.removeSubscription(filter);
+        }
+        forgetDeliveries(queue);
+        manager.storeDurableState(state);
     }
 
     /** Ends it as if it had expired. No connection may be using it. */

@@ -214,16 +214,21 @@ final class SubscriptionQueues {
                         other -> other.isAttached() || !filtersOn(queue, other).isEmpty());
     }
 
-    /** Whoever ends a subscription holds its session's lock. Other deletions, such as an operator's, go ahead. */
-    void beforeDestroy(SimpleString queue) throws ActiveMQException {
+    /**
+     * Whoever ends a subscription holds its session's lock. Other deletions, such as an operator's, go ahead.
+     *
+     * @param hasAnHeir whether another session of the leaver's ID has the queue too
+     */
+    void beforeDestroy(SimpleString queue, Predicate<String> hasAnHeir) throws ActiveMQException {
         beforeAnEnd();
         Use use = uses.getOrDefault(queue, new Use(false, Set.of()));
         MQTTSessionState leaver =
                 sessionsOf(use).filter(Thread::holdsLock).findAny().orElse(null);
         if (leaver == null
-                || sessionsOf(use)
-                        .allMatch(other ->
-                                other.equals(leaver) || filtersOn(queue, other).isEmpty())) {
+                || (!hasAnHeir.test(leaver.getClientId())
+                        && sessionsOf(use)
+                                .allMatch(other -> other.equals(leaver)
+                                        || filtersOn(queue, other).isEmpty()))) {
             return;
         }
         for (String filter : filtersOn(queue, leaver)) {

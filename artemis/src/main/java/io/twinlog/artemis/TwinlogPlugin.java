@@ -101,7 +101,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             @Override
             public void preDeActivate() {
                 Optional.ofNullable(store).ifPresent(open -> open.exchanges.beforeStop(server.getConfiguration()));
-                Optional.ofNullable(store).ifPresent(open -> ScaleDowns.stampRecords(server, open.shelf.stamps()));
+                Optional.ofNullable(store).ifPresent(open -> Departure.prepare(server, open.shelf));
             }
 
             @Override
@@ -274,7 +274,7 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
         if (open != null) {
             open.shelf.brought().beforeSend(session, message);
         }
-        withQueues(queues -> queues.traffic.replacements.beforeSend(message.getAddressSimpleString()));
+        withQueues(queues -> queues.beforeSend(session, message));
     }
 
     @Override
@@ -313,6 +313,10 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
     @Override
     public void beforeMessageRoute(Message message, RoutingContext route, boolean direct, boolean rejectDuplicates)
             throws ActiveMQException {
+        Store open = store;
+        if (open != null) {
+            open.shelf.brought().beforeRoute(message, route);
+        }
         withQueues(queues -> queues.beforeRoute(message, route));
     }
 
@@ -397,7 +401,8 @@ public final class TwinlogPlugin implements ActiveMQServerPlugin, Serializable {
             throws ActiveMQException {
         Store open = store;
         if (open != null) {
-            open.subscriptions.beforeDestroy(queue.getName());
+            open.subscriptions.beforeDestroy(
+                    queue.getName(), leaver -> open.shelf.brought().inherits(leaver, queue));
             open.retired.beforeDestroy(queue);
         }
         withQueues(queues -> queues.beforeDestroy(queue, session));

@@ -3,6 +3,7 @@ package io.twinlog.artemis;
 import static io.twinlog.artemis.Fleet.await;
 import static io.twinlog.artemis.Fleet.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.artemis.Fleet.Artemis;
 import io.twinlog.broker.ClusterTime;
@@ -32,7 +33,9 @@ import org.apache.activemq.artemis.core.message.impl.CoreMessage;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.cluster.RemoteQueueBinding;
 import org.apache.activemq.artemis.core.server.impl.RoutingContextImpl;
+import org.apache.activemq.artemis.core.server.management.ManagementService;
 import org.apache.activemq.artemis.core.server.management.Notification;
+import org.apache.activemq.artemis.core.server.management.NotificationListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -236,17 +239,45 @@ class ClusteredQueuesTest {
 
     @Test
     void aSuccessorGetsNothingFromABrokerThatMadeNoReadBeforeIt() throws Exception {
-        assertNothingComesFromAnUnreadingBroker("unread", Duration.ZERO);
+        assertNothingComesFromAnUnreadingBroker("unread", Duration.ZERO, Duration.ZERO);
+    }
+
+    @Test
+    void norFromOneThatHasBeenCutOffForHours() throws Exception {
+        assertNothingComesFromAnUnreadingBroker("distant", Duration.ZERO, Duration.ofHours(1));
     }
 
     @Test
     @KnownBug(journal = "a-message-routed-in-doubt-has-no-generation", failsWith = "the successor's first message")
-    void norFromOneThatHasBeenCutOffForHours() throws Exception {
-        assertNothingComesFromAnUnreadingBroker("distant", Duration.ofHours(1));
+    void norIfItHearsOfAConsumerAfterThoseHours() throws Exception {
+        assertNothingComesFromAnUnreadingBroker("belated", Duration.ofHours(1), Duration.ZERO);
     }
 
-    /** @param drift what the sender must allow for in its bound of the cluster's time */
-    private static void assertNothingComesFromAnUnreadingBroker(String word, Duration drift) throws Exception {
+    @Test
+    void oneThatHasYetToReachTwinlogRefusesOnlyASendToASubscription() throws Exception {
+        ClientSession subscriber = fleet.session(east, "office").start();
+        share(subscriber, QueueConfiguration.of("app.untimed").setAddress("jobs.untimed"));
+        share(subscriber, QueueConfiguration.of("jobs.plain").setRoutingType(RoutingType.ANYCAST));
+        west.server().stop();
+        west.server().getConfiguration().setSecurityEnabled(false);
+        fleet.cluster.pause("n1");
+        try {
+            west.server().start();
+            assertThatThrownBy(() -> send(west, "jobs.untimed", "early")).hasMessageContaining("since its start");
+            send(west, "jobs.plain", "job");
+        } finally {
+            west.server().getConfiguration().setSecurityEnabled(true);
+            fleet.stopAndEndOutage(west);
+            west.server().start();
+        }
+
+        send(west, "jobs.untimed", "new");
+        assertThat(take(subscriber.createConsumer("app.untimed"))).isEqualTo("new");
+    }
+
+    /** The drifts are what the sender must allow for in its bound of the cluster's time, before and after the news of a consumer. */
+    private static void assertNothingComesFromAnUnreadingBroker(String word, Duration early, Duration late)
+            throws Exception {
         String name = "app." + word;
         String topic = "jobs." + word;
         QueueConfiguration subscription = QueueConfiguration.of(name).setAddress(topic);
@@ -256,7 +287,7 @@ class ClusteredQueuesTest {
         awaitChanges(west);
         outgoingQueue().pause();
         long began = System.nanoTime();
-        sendInDoubt(name, topic, drift, () -> fleet.stopAndEndOutage(east));
+        sendInDoubt(name, topic, early, late, () -> fleet.stopAndEndOutage(east));
         awaitTheAllowanceForDrift(began);
         Artemis outsider = fleet.startBroker("outside-" + word);
         await(() -> outsider.queuesKnownAs(name) == 1);
@@ -283,24 +314,42 @@ class ClusteredQueuesTest {
 
     /** East hears of a consumer in an outage, and sends it a message. */
     private static void sendInDoubt(String name, String topic, BrokerTask endTheOutage) throws Exception {
-        sendInDoubt(name, topic, Duration.ZERO, endTheOutage);
+        sendInDoubt(name, topic, Duration.ZERO, Duration.ZERO, endTheOutage);
     }
 
-    private static void sendInDoubt(String name, String topic, Duration drift, BrokerTask endTheOutage)
+    private static void sendInDoubt(String name, String topic, Duration early, Duration late, BrokerTask endTheOutage)
             throws Exception {
         ClientSession sender = fleet.session(east, "office");
         consumeOnWest(name, () -> {
             ClientSession second = fleet.session(west, "office");
             fleet.cluster.pause("n1");
             try (second) {
-                second.createConsumer(name);
-                await(() -> consumersBeyond(east, name) == 2);
-                widenEastsBoundBy(drift);
+                widenEastsBoundBy(early);
+                awaitEastsNewsOf(name, () -> second.createConsumer(name));
+                widenEastsBoundBy(late);
                 send(sender, topic, "before");
             } finally {
                 endTheOutage.run();
             }
         });
+    }
+
+    private static void awaitEastsNewsOf(String name, BrokerTask newConsumer) throws Exception {
+        ManagementService news = east.server().getManagementService();
+        CompletableFuture<Boolean> heard = new CompletableFuture<>();
+        NotificationListener listener = item -> {
+            if (item.getType() == CoreNotificationType.CONSUMER_CREATED && consumersBeyond(east, name) == 2) {
+                heard.complete(true);
+            }
+        };
+        news.addNotificationListener(listener);
+        newConsumer.run();
+        assertThat(heard).succeedsWithin(Fleet.PATIENCE);
+        news.removeNotificationListener(listener);
+        // The other listeners have had it once the lock is free.
+        synchronized (east.server().getPostOffice().getNotificationLock()) {
+            assertThat(heard).isCompleted();
+        }
     }
 
     private static void widenEastsBoundBy(Duration drift) {

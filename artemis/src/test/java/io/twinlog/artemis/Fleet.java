@@ -42,6 +42,8 @@ import org.apache.activemq.artemis.api.core.client.ClientSession;
 import org.apache.activemq.artemis.api.core.client.ServerLocator;
 import org.apache.activemq.artemis.core.config.ClusterConnectionConfiguration;
 import org.apache.activemq.artemis.core.config.Configuration;
+import org.apache.activemq.artemis.core.config.ScaleDownConfiguration;
+import org.apache.activemq.artemis.core.config.ha.SharedStoreBackupPolicyConfiguration;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.config.impl.SecurityConfiguration;
 import org.apache.activemq.artemis.core.security.Role;
@@ -107,6 +109,15 @@ final class Fleet {
             chain.add(start(names[i], Fleet::plainSecurity, first + i, joining(first + i, first, names.length)));
         }
         return chain;
+    }
+
+    /** On the files and the port of a pair's first broker, which has died. It stops once it is done. */
+    Artemis startBackupThatScalesDown(Artemis dead, Artemis peer) throws Exception {
+        Configuration configuration = joining(dead.port, dead.port, 2)
+                .setHAPolicyConfiguration(new SharedStoreBackupPolicyConfiguration()
+                        .setRestartBackup(false)
+                        .setScaleDownConfiguration(new ScaleDownConfiguration().addConnector("peer" + peer.port)));
+        return start(dead.server.getConfiguration().getName(), Fleet::plainSecurity, dead.port, configuration);
     }
 
     private static Configuration joining(int port, int first, int count) throws Exception {

@@ -535,16 +535,16 @@ class SharedQueuesTest {
     @Test
     void aSendThatWasRefusedIsNoDuplicate() throws Exception {
         ClientSession sender = fleet.session(west, "office");
-        ActiveMQServerMessagePlugin replacer = replacerAfterTheChoiceOf("jobs.once");
+        ActiveMQServerMessagePlugin deleter = deleterAfterTheChoiceOf("jobs.once");
         ClientProducer producer = sender.createProducer("jobs.once");
         Message message = sender.createMessage(true).putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, "first");
-        west.server().getBrokerMessagePlugins().add(0, replacer);
+        west.server().getBrokerMessagePlugins().add(0, deleter);
         try {
             assertThatThrownBy(() -> producer.send(message)).hasMessageContaining("has just been deleted or replaced");
         } finally {
-            west.server().unRegisterBrokerPlugin(replacer);
+            west.server().unRegisterBrokerPlugin(deleter);
         }
-        awaitWest();
+        share(anycast("jobs.once"));
 
         producer.send(message);
 
@@ -592,6 +592,20 @@ class SharedQueuesTest {
         };
     }
 
+    private static ActiveMQServerMessagePlugin deleterAfterTheChoiceOf(String name) throws Exception {
+        share(anycast(name));
+        return new ActiveMQServerMessagePlugin() {
+            @Override
+            public void beforeMessageRoute(
+                    Message message, RoutingContext route, boolean direct, boolean rejectDuplicates) {
+                if (message.getAddress().equals(name)) {
+                    fleet.db.put("fleet_queues", with("name", name));
+                    await(() -> west.server().locateQueue(name) == null);
+                }
+            }
+        };
+    }
+
     private static void replace(Queue old) {
         String name = old.getName().toString();
         String definition =
@@ -601,7 +615,6 @@ class SharedQueuesTest {
     }
 
     @Test
-    @KnownBug(journal = "a-send-meets-its-queues-replacement", failsWith = "the send")
     void soDoesOneThatStallsAfterItsQueuesWereChosen() throws Exception {
         ClientSession sender = fleet.session(west, "office");
         ActiveMQServerMessagePlugin replacer = replacerAfterTheChoiceOf("jobs.stalled");
@@ -612,6 +625,19 @@ class SharedQueuesTest {
             west.server().unRegisterBrokerPlugin(replacer);
         }
         take("jobs.stalled");
+    }
+
+    @Test
+    @KnownBug(journal = "a-send-meets-its-queues-replacement", failsWith = "the send")
+    void andOneWhoseQueueIsDeletedMeanwhile() throws Exception {
+        ClientSession sender = fleet.session(west, "office");
+        ActiveMQServerMessagePlugin deleter = deleterAfterTheChoiceOf("jobs.gone");
+        west.server().getBrokerMessagePlugins().add(0, deleter);
+        try {
+            assertThatCode(() -> send(sender, "jobs.gone")).as("the send").doesNotThrowAnyException();
+        } finally {
+            west.server().unRegisterBrokerPlugin(deleter);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.twinlog.artemis.Fleet.await;
 import static io.twinlog.client.Columns.with;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.Unpooled;
@@ -27,15 +28,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.apache.activemq.artemis.api.core.Message;
 import org.apache.activemq.artemis.api.core.QueueConfiguration;
 import org.apache.activemq.artemis.api.core.RoutingType;
+import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.api.core.client.ClientSession;
+import org.apache.activemq.artemis.api.core.management.ManagementHelper;
 import org.apache.activemq.artemis.core.config.impl.ConfigurationImpl;
 import org.apache.activemq.artemis.core.filter.impl.FilterImpl;
 import org.apache.activemq.artemis.core.message.impl.CoreMessage;
+import org.apache.activemq.artemis.core.postoffice.Binding;
+import org.apache.activemq.artemis.core.postoffice.RoutingStatus;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTSessionState;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTStateManager;
 import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
@@ -44,7 +52,12 @@ import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.ActiveMQServers;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.ServerConsumer;
+import org.apache.activemq.artemis.core.server.ServerSession;
+import org.apache.activemq.artemis.core.server.impl.AddressInfo;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerAddressPlugin;
 import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerConsumerPlugin;
+import org.apache.activemq.artemis.core.server.plugin.ActiveMQServerMessagePlugin;
+import org.apache.activemq.artemis.core.transaction.Transaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -302,7 +315,6 @@ class StopsAndReturnsTest extends MovingDevice {
     }
 
     @Test
-    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "its first message")
     void aMessageOfQos2ThatWasOnItsWayAtAScaleDownDoesNotComeAgain() throws Exception {
         useANewPair();
         BareClient device = connect(home, false);
@@ -317,10 +329,10 @@ class StopsAndReturnsTest extends MovingDevice {
         scaleDownAndForget();
 
         assertThat(firstAfterSubscribingAtHome()).as("its first message").isEqualTo("end");
+        assertThat(awaitUndelivered()).containsExactly("sent");
     }
 
     @Test
-    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "its first message")
     void aBroughtBacklogOutlastsThePeersOlderSession() throws Exception {
         useANewPair();
         for (Artemis broker : List.of(away, home)) {
@@ -336,7 +348,6 @@ class StopsAndReturnsTest extends MovingDevice {
     }
 
     @Test
-    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "the topics that have come over")
     void aScaleDownKeepsTheBacklogOfAWildcard() throws Exception {
         useANewPair();
         BareClient device = connect(home, false);
@@ -348,15 +359,241 @@ class StopsAndReturnsTest extends MovingDevice {
         }
         scaleDown();
 
-        List<String> topics = new ArrayList<>();
-        Queue brought = away.server().locateQueue(id + "." + topic + ".#");
+        assertThat(addressesAtThePeer(id + "." + topic + ".#"))
+                .as("the topics that have come over")
+                .containsExactly(topic + ".a", topic + ".b");
+    }
+
+    @Test
+    void anEmptyQueueGoesOnAfterAScaleDownToo() throws Exception {
+        useANewPair();
+        leaveABacklog(topic, List.of());
+        scaleDownAndForget();
+        publish(home, "meanwhile");
+
+        assertThat(firstAfterSubscribingAtHome()).isEqualTo("meanwhile");
+    }
+
+    @Test
+    void soDoesAGroups() throws Exception {
+        useANewPair();
+        leaveABacklog("$share/g/" + topic, List.of());
+        scaleDownAndForget();
+        publish(home, "meanwhile");
+
+        BareClient device = connect(home, false);
+        subscribe(device, "$share/g/" + topic);
+        publish(home, "new");
+        assertThat(device.receive()).isEqualTo("meanwhile");
+    }
+
+    @Test
+    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "its subscription")
+    void aDeviceSubscribesAtThePeerThoughAScaleDownMakesItsQueueJustThen() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        BareClient device = connect(away, false);
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        // Artemis has found no queue, and makes the address before it makes one.
+        away.server().registerBrokerPlugin(new ActiveMQServerAddressPlugin() {
+            @Override
+            public void afterAddAddress(AddressInfo address, boolean reload) {
+                if (address.getName().toString().equals(topic) && isFirst.getAndSet(false)) {
+                    assertThatCode(() -> away.server()
+                                    .createQueue(QueueConfiguration.of(id + "." + topic)
+                                            .setAddress(topic)))
+                            .doesNotThrowAnyException();
+                }
+            }
+        });
+
+        assertThatCode(() -> assertThat(device.subscribe(topic)).isTrue())
+                .as("its subscription")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aWildcardsBacklogWaitsForADeviceThatHadMovedBeforeTheScaleDown() throws Exception {
+        useANewPair();
+        leaveABacklog(topic + "/#");
+        Queue wildcard = home.server().locateQueue(id + "." + topic + ".#");
+        leave(connect(separate.get(0), false));
+        await(() -> isShut(wildcard.getFilter()));
+        scaleDownAndForget();
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic + "/#");
+        publish(home, "new");
+        assertThat(device.receive()).isEqualTo("backlog");
+    }
+
+    @Test
+    @KnownBug(journal = "a-scale-down-mishandles-some-backlogs", failsWith = "the peer's queues")
+    void aBackupThatScalesDownTakesAnEmptyQueueAlongToo() throws Exception {
+        useANewPair();
+        leaveABacklog(topic, List.of());
+        fleet.crash(home);
+        Artemis backup = fleet.startBackupThatScalesDown(home, away);
+        await(() -> backup.server().getState() == ActiveMQServer.SERVER_STATE.STOPPED);
+
+        home = away;
+        assertThat(queues()).as("the peer's queues").hasSize(1);
+    }
+
+    @Test
+    void eachWildcardGetsItsOwnMessagesBesideOtherQueues() throws Exception {
+        useANewPair();
+        List<String> filters = List.of("#", topic + "/+", topic + "/a", "$share/g/" + topic + "/#");
+        BareClient device = connect(home, false);
+        for (String filter : filters) {
+            assertThat(device.subscribe(filter)).isTrue();
+        }
+        leave(device);
+        try (ClientSession office = fleet.session(home, "office")) {
+            for (String level : List.of(".b", ".a", ".b")) {
+                office.createProducer(topic + level)
+                        .send(office.createMessage(true)
+                                .putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, UUID.randomUUID() + ""));
+            }
+        }
+        scaleDown();
+
+        for (String name : List.of(id + ".#", id + "." + topic + ".*", "g." + topic + ".#")) {
+            assertThat(addressesAtThePeer(name)).as(name).containsExactly(topic + ".b", topic + ".a", topic + ".b");
+        }
+        assertThat(addressesAtThePeer(id + "." + topic + ".a")).containsExactly(topic + ".a");
+    }
+
+    @Test
+    void oneThatAnOperatorHasMovedToAWildcardIsSetAside() throws Exception {
+        useANewPair();
+        BareClient device = connect(home, false);
+        assertThat(device.subscribe("other/#")).isTrue();
+        assertThat(device.subscribe(topic)).isTrue();
+        leave(device);
+        publish(home, "moved");
+        Binding wildcard = home.server().getPostOffice().getBinding(SimpleString.of(id + ".other.#"));
+        home.server().locateQueue(id + "." + topic).moveReferences(null, wildcard.getAddress(), wildcard);
+        publish(home, "backlog");
+        scaleDown();
+
+        assertThat(addressesAtThePeer(RetiredQueues.UNDELIVERED.toString())).hasSize(1);
+        assertThat(addressesAtThePeer(id + "." + topic)).containsExactly(topic);
+    }
+
+    private List<String> addressesAtThePeer(String queue) {
+        List<String> addresses = new ArrayList<>();
+        Queue brought = away.server().locateQueue(queue);
         if (brought != null) {
             brought.flushExecutor();
             try (var all = brought.browserIterator()) {
-                all.forEachRemaining(each -> topics.add(each.getMessage().getAddress()));
+                all.forEachRemaining(each -> addresses.add(each.getMessage().getAddress()));
             }
         }
-        assertThat(topics).as("the topics that have come over").containsExactly(topic + ".a", topic + ".b");
+        return addresses;
+    }
+
+    @Test
+    void aScaleDownGoesOnThoughADeviceSubscribesAtThePeerJustBeforeItMakesTheQueue() throws Exception {
+        useANewPair();
+        leaveABacklog(topic);
+        BareClient device = connect(away, false);
+        awaitRetirement();
+        CompletableFuture<Boolean> isAsked = new CompletableFuture<>();
+        CompletableFuture<Boolean> hasSubscribed = new CompletableFuture<>();
+        // The peer has answered that there is no such queue, and has yet to read the next packet.
+        away.server().registerBrokerPlugin(new ActiveMQServerMessagePlugin() {
+            @Override
+            public void afterSend(
+                    ServerSession session,
+                    Transaction open,
+                    Message message,
+                    boolean direct,
+                    boolean noAutoCreate,
+                    RoutingStatus result) {
+                if (("queue." + id + "." + topic)
+                        .equals(message.getStringProperty(ManagementHelper.HDR_RESOURCE_NAME))) {
+                    isAsked.complete(true);
+                    hasSubscribed.join();
+                }
+            }
+        });
+        var stop = new FutureTask<>(() -> {
+            scaleDown();
+            return true;
+        });
+        new Thread(stop).start();
+        try {
+            assertThat(isAsked).succeedsWithin(Fleet.PATIENCE);
+            subscribe(device, topic);
+        } finally {
+            hasSubscribed.complete(true);
+        }
+        stop.get();
+
+        publish(away, "new");
+        assertThat(device.receive()).isEqualTo("backlog");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueueOfThePeersOlderSessionGoesOnForTheBroughtOne(boolean restarts) throws Exception {
+        useANewPair();
+        leaveASessionOnEach();
+        sendPastTheFilter("backlog");
+        scaleDownAndForget();
+        auditAtHome();
+        if (restarts) {
+            home.server().stop();
+            home.server().start();
+        }
+        publish(home, "meanwhile");
+
+        BareClient device = connect(home, false);
+        subscribe(device, topic);
+        publish(home, "new");
+        for (String text : List.of("backlog", "meanwhile", "new")) {
+            assertThat(device.receive()).isEqualTo(text);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itOutlastsThatOneThoughTheDeviceHasMovedOn(boolean makesACleanStart) throws Exception {
+        useANewPair();
+        MoveTimes times = leaveASessionOnEach();
+        sendPastTheFilter("backlog");
+        awaitAProbe(times);
+        leave(connect(separate.get(0), false));
+        awaitRetirement();
+        scaleDownAndForget();
+        auditAtHome();
+        StoredSession.of(home.server(), id).orElseThrow().state().setClientSessionExpiryInterval(1);
+        await(() -> {
+            MQTTStateManager.getInstance(home.server()).scanSessions();
+            return StoredSession.of(home.server(), id).isEmpty();
+        });
+        home.server().stop();
+        home.server().start();
+
+        assertThat(queues()).hasSize(1);
+        if (makesACleanStart) {
+            leave(fleet.device(separate.get(0), id, "office"));
+            await(() -> queues().isEmpty());
+            assertThat(undelivered()).isEmpty();
+        } else {
+            assertThat(firstAfterSubscribingAtHome()).isEqualTo("backlog");
+        }
+    }
+
+    /** The home's is the later. */
+    private MoveTimes leaveASessionOnEach() throws IOException {
+        BareClient device = connect(away, false);
+        assertThat(device.subscribe(topic)).isTrue();
+        leave(device);
+        MoveTimes times = leaveABacklog(topic, List.of());
+        await(() -> isShut(away.server().locateQueue(id + "." + topic).getFilter()));
+        return times;
     }
 
     @ParameterizedTest

@@ -280,14 +280,29 @@ public final class Queues implements AutoCloseable {
         }
     }
 
-    /** The latest reading. It is empty until {@link #keepTime} has been called. */
+    /** The latest reading. It is empty until {@link #keepTime} or {@link #firstTime} has made one. */
     public Optional<ClusterTime> time() {
         return Optional.ofNullable(time);
     }
 
+    /** For one who cannot wait until a queue has been reconciled. */
+    public CompletableFuture<Boolean> firstTime() {
+        return broker.eventualAttachment()
+                .thenApplyAsync(
+                        attached -> {
+                            readTime();
+                            return true;
+                        },
+                        task -> newThread(task).start());
+    }
+
     private void readTime() {
         Twinlog db = broker.db();
-        Table known = db.tables().lastKnownSchema().find(table).orElseThrow();
+        Table known = db.tables()
+                .lastKnownSchema()
+                .find(table)
+                .or(() -> db.tables().schema().find(table))
+                .orElseThrow();
         if (!known.expires()) {
             // A cluster's time outlasts a reset only if one of its disk tables can have rows that expire.
             Steps steps = new Steps();

@@ -177,6 +177,15 @@ public final class SessionAudit {
         }
     }
 
+    /** Whether the first stamp's session is known to have begun before the second's. */
+    public boolean beganBefore(String stamp, String other) {
+        return SessionStamp.parse(stamp)
+                .flatMap(first -> SessionStamp.parse(other)
+                        .map(second -> first.began()
+                                .isBefore(second.began(), broker.db().clusterId())))
+                .orElse(false);
+    }
+
     /** What has become of a session, by a fresh read. Keep this broker's connections from the ID until you have acted on it. */
     public CompletableFuture<Fate> fateOf(String clientId, String stamp, Collection<String> sharing) {
         return rows().read(clientId)
