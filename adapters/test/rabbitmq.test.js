@@ -407,12 +407,15 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
    * Starts the agent with a relay before the management interface, until the test ends.
    * @param {import("node:test").TestContext} t
    * @param {(path: string) => string | undefined} listFor what to ask in place of a list of connections, or nothing for an empty list
+   * @param {(path: string) => [number, string] | undefined} answerTo gives a status and a body in place of RabbitMQ's
    */
-  async function startAgentWithRelay(t, listFor) {
+  async function startAgentWithRelay(t, listFor, answerTo = () => undefined) {
     const relay = createHttpServer((asked, answer) => {
       const { url = "", method, headers } = asked;
       const path = url.startsWith("/api/connections?") ? listFor(url) : url;
       if (!path) return void answer.end("[]");
+      const own = answerTo(path);
+      if (own) return void answer.writeHead(own[0]).end(own[1]);
       const passed = request({ host: "127.0.0.1", port: managementPort, path, method, headers }, (given) =>
         given.pipe(answer.writeHead(Number(given.statusCode))),
       );
@@ -429,20 +432,22 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
 
   test("without statistics, a ban closes the connections of its device's user", async (t) => {
     const [old, spared] = [await connectNewUser("blank-old"), await connectNewUser("blank-spared")];
-    const shared = await connectNewUser("blank-shared");
+    const [shared, aged] = [await connectNewUser("blank-shared"), await connectNewUser("blank-aged")];
+    // As if through another RabbitMQ.
+    await site.twinlog("users add blank-next", "key");
+    assert.equal(await (await ask("user?username=blank-next&password=key&client_id=blank-shared")).text(), "allow");
     await agent.stop();
     await startAgentWithRelay(t, () => "/api/connections?disable_stats=true&columns=name,user,vhost");
     await site.twinlog("devices ban blank-old");
     await until(() => !old.connected);
     const sibling = await site.connect(port, "blank-sibling", { username: "blank-old" });
     const young = await connectNewUser("blank-young");
-    await site.twinlog("update mqtt_last_users client=blank-shared vhost=/ user=cat");
-    await site.twinlog("devices ban blank-shared");
-    await site.twinlog("devices ban blank-young");
-    await until(() => !young.connected);
+    await site.twinlog("delete mqtt_last_users client=blank-aged vhost=/");
+    for (const id of ["aged", "shared", "young"]) await site.twinlog(`devices ban blank-${id}`);
+    await until(() => !young.connected && !shared.connected);
     for (const device of [spared, sibling]) await device.subscribeAsync("last");
-    await t.test("also if another user has had the ID elsewhere since", { todo: "a known bug" }, () =>
-      assert.rejects(shared.subscribeAsync("last")),
+    await t.test("also if the ID's record has expired", { todo: "a known bug" }, () =>
+      assert.rejects(aged.subscribeAsync("last")),
     );
   });
 
@@ -556,6 +561,36 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     t.after(() => manage("DELETE", "queues/%2F/mqtt-subscription-stuckqos1"));
     await site.twinlog("put mqtt_policies subject=user:stuck subscribe=last");
     assert.deepEqual(await receivedBy("stuck", ["door/a~b"]), ["last 7"]);
+  });
+
+  test("a session on a node that is down stays its user's", async (t) => {
+    await site.twinlog("users import - --format artemis", "shaded-rival=key\n");
+    await site.twinlog("put mqtt_policies subject=user:shaded-rival subscribe=last,pay/#");
+    await (await subscribeNewUser("shaded", ["pay/#"])).endAsync();
+    let [isDown, lists] = [true, 0];
+    await agent.stop();
+    // As a cluster of 3.10 answers.
+    await startAgentWithRelay(
+      t,
+      (path) => path,
+      (path) => {
+        if (!isDown) return undefined;
+        if (path.startsWith("/api/nodes")) return [200, '[{"running":false},{"running":true}]'];
+        if (path.endsWith("/amq.topic/bindings/source")) lists++;
+        if (path.endsWith("/bindings/source")) return [200, "[]"];
+        if (path.includes("subscription-shadedqos1")) return path.includes("bindings") ? [200, "[]"] : [404, ""];
+      },
+    );
+    await assert.rejects(site.connect(port, "shaded", { username: "shaded-rival", clean: false }), { code: 4 });
+    await site.connect(port, "unshaded", { username: "shaded-rival" });
+    const witness = await site.connect(port, "shaded-witness", { username: "shaded" });
+    const earlier = lists;
+    await site.twinlog("put mqtt_policies subject=user:shaded subscribe=last");
+    await until(() => !witness.connected && lists > earlier);
+    isDown = false;
+    await t.test("and queues nothing that was forbidden meanwhile", { todo: "a known bug" }, async () =>
+      assert.deepEqual(await receivedBy("shaded", ["pay/x"]), ["last 7"]),
+    );
   });
 
   test("a clean session is not judged by the user that has its ID on another RabbitMQ", async () => {

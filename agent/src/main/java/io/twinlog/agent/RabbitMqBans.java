@@ -32,7 +32,7 @@ final class RabbitMqBans implements AutoCloseable {
     /** When to look, in nanoseconds. The later looks find what was still opening, or came through another agent. */
     private final Queue<Long> looks = new ArrayDeque<>();
 
-    /** The banned IDs for which their last users' blank connections have been closed. Any later one has passed the ban. */
+    /** The banned IDs for which their recent users' blank connections have been closed. Any later one has passed the ban. */
     private final Set<String> closedFor = new HashSet<>();
 
     private @Nullable Bans seen;
@@ -102,7 +102,7 @@ final class RabbitMqBans implements AutoCloseable {
         closedFor.addAll(suspects.keySet());
     }
 
-    /** For each newly banned ID, the users that had it last and that its ban covers. */
+    /** For each newly banned ID, the users that have had it lately and that its ban covers. */
     private Map<String, Set<Connected>> lastUsersIn(Set<String> vhosts, Bans bans) {
         Map<String, Set<Connected>> found = new ConcurrentHashMap<>();
         for (String vhost : vhosts) {
@@ -110,11 +110,9 @@ final class RabbitMqBans implements AutoCloseable {
                     bans.clientIds().stream()
                             .filter(client -> !closedFor.contains(client))
                             .toList(),
-                    client -> lastUsers
-                            .keep(client, vhost, false)
-                            .join()
+                    client -> lastUsers.recentUsersOf(client, vhost).join().stream()
                             .filter(user -> isBanned(bans, new Device(user, client)))
-                            .ifPresent(user -> found.computeIfAbsent(client, _ -> new HashSet<>())
+                            .forEach(user -> found.computeIfAbsent(client, _ -> new HashSet<>())
                                     .add(new Connected(user, vhost))));
         }
         return found;

@@ -16,6 +16,7 @@ record RabbitMqIds(
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
     private static final String IS_ANOTHERS =
             "has another user's session, or has been used with other topics. Give its new user a pattern for it";
+    private static final String IS_HIDDEN = "may have another user's session on a node of RabbitMQ that is down";
     private static final String IS_STUCK =
             "has a session that may have a forbidden subscription, which RabbitMQ cannot remove. Delete its queues";
 
@@ -52,12 +53,20 @@ record RabbitMqIds(
     }
 
     private CompletableFuture<Boolean> record(LastUsers.Use use, Login login, RabbitMqSession session) {
-        if (login.claimant().isEntitled() || session.isStampedFor(use.user())) {
-            return lastUsers.claim(use, _ -> YES);
+        boolean isEntitled = login.claimant().isEntitled();
+        if (session.owner().isPresent()) {
+            return isEntitled || session.isStampedFor(use.user())
+                    ? lastUsers.claim(use, _ -> YES)
+                    : explained(NO, use, IS_ANOTHERS);
         }
-        return session.owner().isPresent()
-                ? explained(NO, use, IS_ANOTHERS)
-                : lastUsers.claim(use, last -> mayTake(use, last, session));
+        return lastUsers.claim(
+                use,
+                last -> (last == null ? YES : explained(allNodesRun(), use, IS_HIDDEN))
+                        .thenCompose(isInSight -> !isInSight ? NO : isEntitled ? YES : mayTake(use, last, session)));
+    }
+
+    private CompletableFuture<Boolean> allNodesRun() {
+        return Rounds.supply(() -> !sessions.management().hasStoppedNode());
     }
 
     private CompletableFuture<Boolean> mayTake(

@@ -152,6 +152,12 @@ final class RabbitMqManagement {
         delete("connections/username/" + escape(name));
     }
 
+    /** Before Khepri, RabbitMQ shows no binding of such a node's queues. */
+    boolean hasStoppedNode() {
+        return list("nodes" + CURRENT + "running", row -> row.path("running").asBoolean())
+                .contains(false);
+    }
+
     List<Queue> queues() {
         return list("queues" + OF_A_QUEUE, RabbitMqManagement::queueIn);
     }

@@ -14,6 +14,7 @@ import io.twinlog.broker.policy.Rights;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Row;
 import io.twinlog.client.RowStep;
+import io.twinlog.client.Scan;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
 import io.twinlog.protocol.Column;
@@ -23,6 +24,7 @@ import io.twinlog.protocol.TableChange;
 import io.twinlog.protocol.TableDefinition;
 import io.twinlog.protocol.Value;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -169,6 +171,30 @@ public final class LastUsers {
         });
     }
 
+    /** The ID's last user and those before it, each of which may still have a connection with it to some broker. */
+    public CompletableFuture<Set<String>> recentUsersOf(String client, String vhost) {
+        Twinlog db = broker.db();
+        Set<String> users = ConcurrentHashMap.newKeySet();
+        Scan ofTheId = Scan.of(table.name()).prefix(with("client", asKey(client)));
+        return withTable(
+                        db,
+                        () -> Rows.list(db, ofTheId, row -> {
+                            Last last = lastIn(Optional.of(row));
+                            if (last != null
+                                    && !last.isUnknown()
+                                    && List.of(asKey(vhost), formerKey(asKey(vhost), last.user))
+                                            .contains(row.getString("vhost"))) {
+                                users.add(last.user);
+                            }
+                        }))
+                .thenApply(listed -> users);
+    }
+
+    /** In place of the virtual host, for the row of a user that another has followed. */
+    private static String formerKey(String vhost, String user) {
+        return vhost + " formerly " + PasswordHash.fingerprint(user.getBytes(UTF_8));
+    }
+
     /** All that a session of the ID may have subscribed to. */
     public CompletableFuture<PastTopics> topicsOf(String client, String vhost) {
         Twinlog db = broker.db();
@@ -221,6 +247,17 @@ public final class LastUsers {
                                         .and("day", today()))
                         .ttl(KEPT)
                         .quiet());
+        Last last = lastIn(read);
+        if (last != null && !last.isUnknown() && !last.user.equals(next.user)) {
+            Row row = read.orElseThrow();
+            steps.put(
+                            table.name(),
+                            with("client", row.getString("client"))
+                                    .and("vhost", formerKey(row.getString("vhost"), last.user))
+                                    .and(user, last.user))
+                    .ttl(KEPT)
+                    .quiet();
+        }
         return db.runAsync(steps)
                 .thenApply(result -> Stream.of(USER, "topics")
                         .allMatch(column -> valueIn(result.row(found), column).equals(valueIn(read, column))));
