@@ -482,6 +482,65 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     });
   }
 
+  test("is heard once on Redis, though it left before the publication and no receipt was kept", async (t) => {
+    const heard = await listen("unnoted", "twin");
+    const first = await RawDevice.connect(brokers.redis.port, "unnoted");
+    await first.subscribe("orders");
+    const slow = t.mock.method(brokers.redis.persistence, "outgoingEnqueueCombi", () =>
+      until(() => !brokers.redis.clients.unnoted),
+    );
+    first.send({ cmd: "publish", topic: "unnoted", payload: "once", qos: 2, messageId: 1 });
+    await until(() => slow.mock.callCount() > 0);
+    slow.mock.restore();
+    first.leave();
+    await until(async () => (await site.brokersOf("unnoted")).length === 0);
+    await site.twinlog("update mqtt_sessions client=unnoted receipts=");
+    await (await RawDevice.connect(brokers.twin.port, "unnoted")).publish("unnoted", "once", true);
+    assert.deepEqual(await heard(), ["once"]);
+  });
+
+  for (const name of ["memory", "redis", "redis-12"]) {
+    for (const firstQos of /** @type {const} */ ([0, 1])) {
+      test(`gets each message once on ${name} that matches filters with QoS ${firstQos} and 1`, async () => {
+        const id = `twofold-${name}-${firstQos}`;
+        const sender = await RawDevice.connect(brokers[name].port, `to-${id}`);
+        const texts = Array.from({ length: 20 }, (_, i) => `${i + 1}`);
+        const sendAll = async () => {
+          sender.send(
+            ...texts.map((payload) => ({ cmd: "publish", topic: `${id}/a`, payload, qos: 1, messageId: +payload })),
+          );
+          for (let answers = 0; answers < texts.length; answers++) await sender.next("puback");
+        };
+        const device = await resume(name, id);
+        await device.subscribeAsync({ [`${id}/#`]: { qos: firstQos }, [`${id}/+`]: { qos: 1 } });
+        await sendAll();
+        assert.deepEqual(await heardBy(device), texts);
+        // Redis keeps a message that Aedes has sent with QoS 0.
+        if (name !== "memory" && firstQos === 0) return;
+        await sendAll();
+        assert.deepEqual(await heardBy(await resume(name, id)), texts);
+      });
+    }
+  }
+
+  test("is heard in order on Redis, though its broker died with only the first message stored", async (t) => {
+    const heard = await listen("ordered", "twin");
+    const first = await RawDevice.connect(brokers.redis.port, "ordered");
+    await first.subscribe("orders");
+    const stuck = t.mock.method(brokers.redis.persistence, "outgoingEnqueueCombi", fail);
+    first.send({ cmd: "publish", topic: "ordered", payload: "1", qos: 2, messageId: 1 });
+    await until(() => stuck.mock.callCount() > 0);
+    stuck.mock.restore();
+    first.leave();
+    await until(async () => (await site.brokersOf("ordered")).length === 0);
+    await site.twinlog("update mqtt_sessions client=ordered receipts=");
+    const second = await RawDevice.connect(brokers.twin.port, "ordered");
+    const repeat = { cmd: "publish", topic: "ordered", qos: 2, dup: true };
+    second.send(...[1, 2].map((messageId) => ({ ...repeat, payload: `${messageId}`, messageId })));
+    for (let answers = 0; answers < 2; answers++) await second.next("pubrec");
+    assert.deepEqual(await heard(), ["1", "2"]);
+  });
+
   test("is heard if it has forgotten its message and leaves at once", { todo: "a known bug" }, async () => {
     const heard = await listen("hasty", "other");
     await (await RawDevice.connect(brokers.memory.port, "hasty")).publish("hasty", "same");
@@ -513,6 +572,19 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
     await until(async () => /"unaided".*"receipts":"[^"]/.test(await site.twinlog("scan mqtt_sessions --json")));
     await (await RawDevice.connect(brokers.other.port, "unaided")).publish("unaided", "once", true);
     assert.deepEqual(await heard(), ["once"]);
+  });
+
+  test("is closed if another came and went while its agent was down", { todo: "a known bug" }, async () => {
+    const { memory, other } = brokers;
+    const first = await site.connectPatiently(memory.port, "passed-over");
+    await memory.agent.stop();
+    try {
+      await (await site.connectPatiently(other.port, "passed-over")).endAsync();
+    } finally {
+      memory.agent = await site.startAgent("memory");
+      await site.connectPatiently(memory.port, "after-passed-over");
+    }
+    await assert.rejects(first.subscribeAsync("last"));
   });
 
   test("resumes no session at another broker of the Redis that it has left", async () => {

@@ -28,9 +28,9 @@ export class RawDevice {
     });
   }
 
-  /** @param {any} packet */
-  send(packet) {
-    this.#socket.write(mqttPacket.generate(packet));
+  /** In one write. @param {any[]} packets */
+  send(...packets) {
+    this.#socket.write(Buffer.concat(packets.map((packet) => mqttPacket.generate(packet))));
   }
 
   /** @param {string} cmd */

@@ -828,7 +828,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [A clean start missed the queues that a scale-down of Artemis had moved](a-clean-start-misses-a-scaled-down-queue.md) | Fixed |
-| [A scale-down of Artemis mishandles some backlogs](a-scale-down-mishandles-some-backlogs.md) | Open |
+| [A scale-down of Artemis mishandled some backlogs](a-scale-down-mishandles-some-backlogs.md) | Partly fixed |
 | [A message that is routed just after a new consumer could reach a successor](a-message-routed-in-doubt-has-no-generation.md) | Partly fixed |
 | [A send that meets the end of a queue's copy is refused](a-send-meets-its-queues-replacement.md) | Partly fixed |
 | [Artemis seemed to lose its sessions in a kill](artemis-seemed-to-lose-sessions-in-a-kill.md) | Not a bug |
@@ -992,12 +992,17 @@ A bug that touches several parts stands under one of them.
 | [Two Aedes published a dead one's will after an outage](two-brokers-publish-one-will-after-an-outage.md) | Fixed |
 | [With auto-pipelining, Aedes on Redis refused every lasting session](auto-pipelining-refuses-lasting-sessions.md) | Fixed |
 | [With release 12 of the store for Redis, a message for two filters could be lost](an-overlapping-filter-loses-a-queued-message.md) | Fixed |
+| [After a kill of an Aedes on Redis, new messages overtook the repeated ones](new-messages-overtake-repeats-on-redis.md) | Fixed |
+| [On Aedes, a session with two overlapping filters lost messages](overlapping-filters-lose-messages-on-aedes.md) | Fixed |
+| [On Redis, a message of QoS 2 was doubled if its sender left while the agent was away](a-publication-after-its-sender-left-was-not-noted.md) | Fixed |
+| [A device that is displaced while its agent is down stays, if its successor has left](a-displacement-is-forgotten-while-an-agent-is-down.md) | Open |
 
 ## RabbitMQ
 
 | bug | state |
 | --- | --- |
 | [A RabbitMQ session that cannot be listed locks its device out after a loss](an-unlistable-session-is-stuck-after-a-loss.md) | Partly fixed |
+| [Another user took a session while its node of RabbitMQ was down](a-stopped-rabbitmq-node-hides-its-sessions.md) | Partly fixed |
 | [RabbitMQ refuses a very long client ID](a-very-long-id-is-refused-on-rabbitmq.md) | Open |
 | [`brokers finish-upgrade` does not see an agent of 0.7.0 that serves RabbitMQ](an-upgrade-misses-an-old-agent-for-rabbitmq.md) | Open |
 | [An agent's new credential closed all of RabbitMQ's connections](a-new-credential-closes-rabbitmqs-connections.md) | Fixed |

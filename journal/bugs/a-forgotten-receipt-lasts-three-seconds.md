@@ -6,4 +6,7 @@
 
 **Why it is open.** A device that has not forgotten, and whose link breaks before its repeat arrives, sends the same bytes. One of the two must be misjudged. The time only chooses which.
 
+**What was tried.** In the adapter for Aedes, we let any packet that is no repeat end the receipt, with no three seconds. The test below then passed, and so did the rest of `moves.test.js`.
+But that test's packets are also those of a device that subscribes before it repeats, and whose link then breaks. Its message was thus published twice, and that takes no equal payload and no lost first try. The change was dropped.
+
 **Test.** "is heard if it has forgotten its message and leaves at once" in `moves.test.js`, which is expected to fail.

@@ -12,5 +12,6 @@
 A device that loses its state, and yet asks for its old session and accepts it, has a message dropped that equals an open one in number, topic and payload. MQTT demands that, and 0.8.0 did it too.
 
 **What is left.** A repeat without DUP in another store is published, as in every release. That store must say that there is no session, and a right device that then begins again with an equal message sends the same bytes. A refusal or a wait would never end, since the device can only send them again.
+We tried taking such a message for a repeat during the connection's first three seconds. The last test below then passed, and four others failed: a right device that began its numbers again lost an acknowledged message ("is heard if it begins its numbers again"). The change was dropped.
 
 **Tests.** "repeats without DUP after going on" and "is told of its session" in `moves.test.js`. "repeats without DUP elsewhere" is expected to fail.

@@ -1,8 +1,8 @@
-import { createHash } from "node:crypto";
+import { createHash, randomInt } from "node:crypto";
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { announceBareSessions } from "./bare-sessions.js";
 import { Publications } from "./publications.js";
-import { connectionOf, numbersOf } from "./redis-connection.js";
+import { connectionOf, numbersOf, publicationOf } from "./redis-connection.js";
 
 /**
  * @import { Client } from "aedes"
@@ -16,6 +16,7 @@ import { connectionOf, numbersOf } from "./redis-connection.js";
  * @property {Set<Promise<unknown>>} hooks those that its messages are waiting for
  * @property {Set<Promise<unknown>>} calls those of the store that its messages are waiting for
  * @property {Set<Promise<unknown>>} deliveries those of its messages that are on their way to connected subscribers
+ * @property {Promise<unknown>} [lastAnswer] settles once Aedes has been told whether its latest message is a repeat
  * @property {boolean} isClosed whether it is too late for a hook to let a message through
  */
 
@@ -24,6 +25,8 @@ const PATIENCE_MS = 2000;
 
 /** As in the Java class Receipts, which gives the reason. */
 const REPEATS_WITHIN_MS = 3000;
+
+const PUBLICATION_KEPT_S = 30 * 86_400;
 
 /** @param {Packet} packet */
 const digestOf = ({ topic = "", payload = "" }) =>
@@ -58,6 +61,11 @@ export class CarriedReceipts {
       if (redis && this.#books.has(client) && Object.keys(client.subscriptions ?? {}).length === 0)
         redis.call(command, numbersOf(client.id), messageId).catch(() => {});
     };
+    /** @type {(client: Owner, stored: Packet) => Promise<boolean>} */
+    const isPublished = async (client, { nl, brokerCounter }) =>
+      !nl || !!(await redis?.call("get", publicationOf(client.id, brokerCounter)));
+    /** Tells a stored message from an equal one with its number. @type {WeakMap<Packet, number>} */
+    const tokens = new WeakMap();
     store.incomingDelPacket = (client, packet) => remove(client, packet).finally(() => list("srem", client, packet));
     store.incomingGetPacket = (client, packet) => {
       const book = this.#books.get(client);
@@ -68,29 +76,42 @@ export class CarriedReceipts {
       const isOpen = book.digests.get(packet.messageId) === digest;
       // Without DUP, the device may have been told of no session, and have begun its numbers again with an equal message.
       if (isOpen && packet.dup) return Promise.resolve(packet);
-      const repeated = get(client, packet).then(async (stored) => {
+      const found = get(client, packet).then(async (stored) => {
         const [storedDigest, origin] = labelsOf(stored);
         // Some clients set no DUP. They are believed while Twinlog too has the number open, unless a restore has brought it back.
-        if (storedDigest === digest && (isOpen ? origin === book.origin : packet.dup && !stored.nl)) return stored;
+        if (
+          storedDigest === digest &&
+          (isOpen ? origin === book.origin : packet.dup && (await isPublished(client, stored)))
+        )
+          return stored;
         // That one was never published, or had been released when a paused broker stored it, or a restore has undone its end.
         await store.incomingDelPacket(client, packet);
         throw new Error("no such packet");
       });
+      // Aedes publishes in the order of these answers, and one that has freed its number takes longer.
+      const repeated = Promise.allSettled([found, book.lastAnswer]).then(() => found);
+      book.lastAnswer = repeated.catch(() => {});
       // Whatever had the number is over, even if this message is never stored.
       repeated.catch(() => book.digests.delete(packet.messageId));
       return this.#accept(book, packet, repeated);
     };
     /**
-     * A store keeps only Aedes's fields, and has no use for these two here.
+     * A store keeps only Aedes's fields, and has no use for these three here.
      * @type {(client: Owner, packet: Packet, book: Book, isUnpublished: boolean) => Promise<void>}
      */
     const save = (client, packet, { origin }, isUnpublished) =>
-      put(client, { ...packet, clientId: `${this.#digests.get(packet)} ${origin}`, nl: isUnpublished });
+      put(client, {
+        ...packet,
+        clientId: `${this.#digests.get(packet)} ${origin}`,
+        nl: isUnpublished,
+        brokerCounter: tokens.get(packet),
+      });
     // Aedes publishes whatever it has stored, unless it is killed in between. Redis would outlast that, and drop the repeat.
     store.incomingStorePacket = (client, packet) => {
       const book = this.#books.get(client);
       if (!book || !this.#digests.has(packet)) return put(client, packet);
       list("sadd", client, packet);
+      if (redis) tokens.set(packet, randomInt(1, 2 ** 32));
       return this.#accept(book, packet, save(client, packet, book, !!redis));
     };
     const publications = new Publications(broker);
@@ -104,8 +125,13 @@ export class CarriedReceipts {
       track(book.deliveries, ended);
       publish(packet, client, (/** @type {Error | undefined} */ error) => {
         onDone(error);
-        if (redis && !client.closed && book.digests.has(packet.messageId))
-          save(client, packet, book, false).catch(() => {});
+        if (redis && book.digests.has(packet.messageId)) {
+          // One that has left may have given the number to another message by now.
+          const note = client.closed
+            ? redis.call("set", publicationOf(client.id, tokens.get(packet)), 1, "EX", PUBLICATION_KEPT_S)
+            : save(client, packet, book, false);
+          note.catch(() => {});
+        }
         done(error);
       });
     };

@@ -1,6 +1,7 @@
 import { Admissions } from "./admissions.js";
 import { Agent } from "./agent.js";
 import { keepEachClientsOrder } from "./message-order.js";
+import { queueEachMessageOnce } from "./overlapping-filters.js";
 import { deliverOvertakenMessages } from "./overtaken-messages.js";
 import { hideStamps } from "./sessions.js";
 import { RESERVED_ID } from "./stored-topics.js";
@@ -42,6 +43,7 @@ export function useTwinlog(broker, options) {
     onMoved: (clientId) => admissions.sessions.onMoved(clientId),
   });
   const timeoutMs = options.timeoutMs ?? 15_000;
+  queueEachMessageOnce(/** @type {Broker} */ (broker).persistence);
   const wills = new Wills(/** @type {Broker} */ (broker), agent, timeoutMs);
   /** @type {Admissions} */
   const admissions = new Admissions(/** @type {Broker} */ (broker), agent, options, wills, timeoutMs);

@@ -12,7 +12,9 @@ export function deliverOvertakenMessages(client) {
   const highest = internals.duplicates;
   /** @type {Packet[]} */
   const justOffered = [];
-  const forget = () => (justOffered.length = 0);
+  /** Those of them that went to a subscription with a QoS. @type {Packet[]} */
+  const justSent = [];
+  const forget = () => (justOffered.length = justSent.length = 0);
 
   for (const name of ["deliver0", "deliverQoS"]) {
     const deliver = internals[name];
@@ -20,9 +22,15 @@ export function deliverOvertakenMessages(client) {
     internals[name] = (packet, done) => {
       const { brokerId = "", brokerCounter = 0 } = packet;
       const latest = highest[brokerId];
-      const isOvertaken =
-        brokerCounter < latest &&
-        !justOffered.some((other) => other.brokerCounter === brokerCounter && other.brokerId === brokerId);
+      const isSame = (/** @type {Packet} */ other) =>
+        other.brokerCounter === brokerCounter && other.brokerId === brokerId;
+      const isOffered = brokerCounter <= latest && justOffered.some(isSame);
+      const isOvertaken = brokerCounter < latest && !isOffered;
+      if (name === "deliverQoS") {
+        // Aedes would clear a copy for this filter, and the queue has only the one that is being sent.
+        if (isOffered && justSent.some(isSame)) return void setImmediate(done);
+        if (!isOffered) justSent.push(packet);
+      }
       if (justOffered.push(packet) === 1) queueMicrotask(forget);
       if (isOvertaken) highest[brokerId] = 0;
       deliver(packet, done);

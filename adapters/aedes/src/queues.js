@@ -5,7 +5,7 @@ import { randomInt } from "node:crypto";
 const LAST_PACKET_ID = 65_535;
 const MOST_CHANGED_AT_ONCE = 64;
 
-/** A message is queued once for each filter that it matches, and each copy has this key. @param {Packet} message */
+/** Without the adapter, a message is queued once for each filter that it matches. Each copy has this key. @param {Packet} message */
 export const keyOf = ({ brokerId, brokerCounter }) => `${brokerId}:${brokerCounter}`;
 
 /** Gives packet identifiers that MQTT does not have, so that a message with one is taken for no other. */

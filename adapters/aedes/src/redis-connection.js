@@ -18,6 +18,9 @@ export const queueOf = (id) => `outgoing:${encodeURIComponent(id)}`;
 /** The adapter's own key, for the open numbers of QoS 2 of a session without subscriptions. @param {string} id */
 export const numbersOf = (id) => `incoming-numbers:${encodeURIComponent(id)}`;
 
+/** Another, which says that a stored message of QoS 2 was published after its sender had left. @type {(id: string, token?: number) => string} */
+export const publicationOf = (id, token) => `incoming-published:${encodeURIComponent(id)}:${token}`;
+
 /** Another, for a session's messages that have been sent with QoS 2. @param {string} id */
 export const sentOf = (id) => `outgoing-sent:${encodeURIComponent(id)}`;
 
