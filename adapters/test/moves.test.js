@@ -514,11 +514,14 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
         const device = await resume(name, id);
         await device.subscribeAsync({ [`${id}/#`]: { qos: firstQos }, [`${id}/+`]: { qos: 1 } });
         await sendAll();
+        await until(() => device.received.length >= texts.length);
         assert.deepEqual(await heardBy(device), texts);
         // Redis keeps a message that Aedes has sent with QoS 0.
         if (name !== "memory" && firstQos === 0) return;
         await sendAll();
-        assert.deepEqual(await heardBy(await resume(name, id)), texts);
+        const back = await resume(name, id);
+        await until(() => back.received.length >= texts.length);
+        assert.deepEqual(await heardBy(back), texts);
       });
     }
   }

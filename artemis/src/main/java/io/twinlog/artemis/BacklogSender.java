@@ -20,6 +20,7 @@ import org.apache.activemq.artemis.core.filter.Filter;
 import org.apache.activemq.artemis.core.postoffice.Binding;
 import org.apache.activemq.artemis.core.postoffice.Bindings;
 import org.apache.activemq.artemis.core.postoffice.impl.AddressMap;
+import org.apache.activemq.artemis.core.protocol.mqtt.MQTTUtil;
 import org.apache.activemq.artemis.core.server.ActiveMQServer;
 import org.apache.activemq.artemis.core.server.Queue;
 import org.apache.activemq.artemis.core.server.impl.ScaleDownHandler;
@@ -28,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a broker's queues to its peer. Artemis alone sends a wildcard's whole backlog to the first address that the wildcard matches,
- * and breaks off if that is the wildcard itself, or if a client of the peer makes a queue just before it does. It leaves
- * out a queue that is empty.
+ * and breaks off if that is the wildcard itself, or if a client of the peer makes a queue just before it does. It leaves out a
+ * queue that is empty.
  */
 final class BacklogSender extends ScaleDownHandler {
     private final ActiveMQServer server;
     private final RetiredQueues retired;
-    private final Set<Queue> subscribed;
+    private final List<Queue> empty;
 
     /** @param subscribed the queues that the peer needs even if they are empty */
     BacklogSender(ActiveMQServer server, RetiredQueues retired, Set<Queue> subscribed, int commitInterval) {
@@ -47,7 +48,9 @@ final class BacklogSender extends ScaleDownHandler {
                 commitInterval);
         this.server = server;
         this.retired = retired;
-        this.subscribed = subscribed;
+        this.empty = subscribed.stream()
+                .filter(queue -> queue.isDurable() && queue.getMessageCount() == 0)
+                .toList();
     }
 
     @Override
@@ -115,15 +118,17 @@ final class BacklogSender extends ScaleDownHandler {
             SimpleString address, Set<Queue> queues, ClientSession session, ClientProducer producer) throws Exception {
         queues.removeIf(queue -> !queue.getAddress().equals(address));
         ClientSession accepting = acceptingQueues(session);
-        for (Queue queue : queues) {
-            if (subscribed.contains(queue) && queue.isDurable() && queue.getMessageCount() == 0) {
+        long sent = super.scaleDownRegularMessages(address, queues, accepting, reaching(address, queues, producer));
+        // Only its session's record tells the peer whose an empty queue is.
+        if (address.toString().equals(MQTTUtil.MQTT_SESSION_STORE)) {
+            for (Queue queue : empty) {
                 accepting.createQueue(QueueConfiguration.of(queue.getName())
-                        .setAddress(address)
+                        .setAddress(queue.getAddress())
                         .setRoutingType(queue.getRoutingType())
                         .setFilterString(Filter.toFilterString(queue.getFilter())));
             }
         }
-        return super.scaleDownRegularMessages(address, queues, accepting, reaching(address, queues, producer));
+        return sent;
     }
 
     private static ClientSession acceptingQueues(ClientSession session) {
