@@ -165,6 +165,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Running the tests side by side](test-lanes.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
 - [Independent tests of the fixes of 0.9.0](passes-0.9.md)
+- [The promises that 0.8.0 had narrowed](promises-0.9.md)
 - [The fault tests of 0.9.0, and those that had given way](fault-tests-0.9.md)
 - [The final check](final-check.md)
 - [The last check of 0.5.0](last-check-0.5.md)

@@ -15,8 +15,13 @@ A standby's copy is not compared with its primary, since under load the two are 
 | run | result |
 | --- | --- |
 | `seats clocks zones --tls` on 3927fb3f: full size, a quiet machine, all in zones | Passed. 20.3 million transactions, none wrong or failed |
-| `standby --tls` on its first commit: five nodes, 2,000 a second, a crowded machine | The six scenarios, the history and four recorders passed. `agents` failed, for [an open bug](bugs/a-switch-can-close-devices.md) |
+| `standby --tls` on its first commit: five nodes, 2,000 a second, a crowded machine | The six scenarios, the history and four recorders passed. `agents` failed, since [a switch closed devices](bugs/a-switch-can-close-devices.md) |
 | One scenario of each kind: five nodes, 1,000 a second, eight crowded cores | `faltering-zone` failed with 11 late seconds. The load average was about 80 on 32 cores, and the cause was not traced |
+| `all --tls` on d9e6911e: full size, a quiet machine, 35 minutes | **Failed.** All 66 scenarios passed, with 116 million transactions, none wrong or failed. `agents` found 6,358 devices closed without cause [at eras](bugs/an-era-closed-every-device.md), and 1,293 at switches. Both causes have since been fixed, and the check is unchanged |
+| Six scenarios with eras, on five nodes | 1,152 such devices before the fix, and none after it |
+| `standby --tls` on five nodes, with [the stamps](row-stamps.md) | Passed |
+| `power-loss-twice`, small, at a load average of over 100 | Failed: 911 calls timed out, and nothing committed for 25 s. Starvation is the guess, and it was not traced |
+| `all-narrow` at 1 Mbit/s, small, on a crowded machine | Failed 3 of 3. Later, two of five passed, one failed and two were cut off. Before 44490582 the logs stood for 13 to 18 s in such runs, and since for 1 to 3 s |
 
 ## Tests that had given way
 
