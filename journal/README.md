@@ -158,6 +158,7 @@ The commits from 0.7.0 (44efec17) to most of 0.8.0 were folded into one, a546729
 - [Every bug, and its state](bugs/README.md)
 - The arguments that no fix exists, read again: [the store](no-fix-arguments-store.md), [Artemis](no-fix-arguments-artemis.md), and [the agent](no-fix-arguments-agent.md)
 - [What the fixes of 0.5.0 cost](costs-0.5.md)
+- [What the fixes of 0.9.0 cost](what-the-fixes-cost.md)
 - [The targets of 0.4, met and missed](targets-0.4.md)
 - [The simulator, and whether it has teeth](simulator.md)
 - [Safety rules that no seed pinned](broken-rules.md)

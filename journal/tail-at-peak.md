@@ -115,6 +115,8 @@ So the cache's own gain is in the first seconds. The tuner's is the compilers' b
 
 ## This release against 0.8.0
 
+[A later comparison](what-the-fixes-cost.md) has the failovers that were lost here, and the manual now gives its figures.
+
 This compares 0.9.0's fixes and speed work together, up to the commit "List the changes for lossy zones, cold rows and the start cache", with 0.8.0 (eb7f3f58). It does not separate what the fixes cost from what the speed work gains.
 The two took turns on one machine, three times each, set up as above. Each measurement had a new cluster, and a cell lists the runs in order.
 
