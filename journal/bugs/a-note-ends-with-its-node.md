@@ -14,6 +14,8 @@ An independent test of the standby then found that a planned switch needs no fau
 - **A change's note is in its commit**, from level 8. It is the last step of the transaction, so it needs no new request and follows every retry.
   The lock manager cannot tell a node's client from the caller's own, since over HTTP both show the caller's token. So a node seals its note with the root hashes. A note with no good seal begins with `client:`, and has the ration and length of any other that a tool states.
   A change of unknown outcome no longer has an entry that says so: it has the entry if it was made.
+  At first a client that had yet to connect took the older way, since its protocol version was zero. An independent test killed a node after a credential's first change there, and 16 of 26 removals had no entry.
+  Such a client now asks a node first, which costs one local read. The other uses of `protocolVersion()` were read: each follows an answer, or means to test for zero. `TenantSafetyTest.soHasAChangeThatIsItsCredentialsFirstRequest`
 - **Receipts.** A row for each node has the fingerprints of its last 1,300 notes, and is written in the commit that records them. That covers a batch and all that a folder keeps.
   Two true notes can be equal, as for two refusals in one millisecond. So a node dates the second a millisecond later, and no message or file needs a new field.
 - **A replica** holds its answer until the trail has the note, for at most a second. So does a seat whose folder is full or takes no writes.

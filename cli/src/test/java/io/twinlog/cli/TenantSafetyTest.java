@@ -165,6 +165,23 @@ class TenantSafetyTest {
                 .containsExactly(ofWriter + " ban device", forged + " client: ban device");
     }
 
+    @Test
+    void soHasAChangeThatIsItsCredentialsFirstRequest() {
+        for (int number = 0; number < 4; number++) {
+            String name = "acme-first" + number;
+            command("users add " + name + " --generate --tenant acme");
+            Http fresh = credential(name, number < 3 ? "manage:mqtt/acme" : "write:*");
+
+            String version = send(fresh, "PATCH /v1/users/" + name + " {'enabled':false}")
+                    .ok()
+                    .get("version")
+                    .asText();
+
+            awaitAudited(name, "change user");
+            assertThat(versionsAndActionsOf(name)).containsExactly(version + " change user");
+        }
+    }
+
     private List<String> versionsAndActionsOf(String credential) {
         return root.get("/v1/audit?actionsOnly=true&credential=" + credential)
                 .ok()

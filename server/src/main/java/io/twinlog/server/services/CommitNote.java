@@ -17,8 +17,12 @@ public final class CommitNote {
         this.note = note;
     }
 
-    /** Give it the one transaction that makes the change. Below feature level 8 the entry follows the commit instead. */
+    /** Give it the one transaction that makes the change. Below feature level 8 the entry follows the commit instead. It may block. */
     public void attachTo(Transaction tx) {
+        if (db.protocolVersion() == 0) {
+            // A new client learns the version from its first answer.
+            var _ = db.epoch();
+        }
         if (db.protocolVersion() >= Wire.RELEASE_0_9_VERSION) {
             tx.note(note.get().encode());
             isAttached = true;
