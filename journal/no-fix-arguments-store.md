@@ -5,7 +5,7 @@ A reviewer who had written none of them tried to refute each. A refusal or a wai
 | the fault | verdict | now |
 | --- | --- | --- |
 | [A wrong disk row is served until the next comparison](bugs/a-wrong-row-is-served-until-it-is-found.md) | Fell | Open |
-| [A wrong old schema is served until its comparison ends](bugs/a-sealed-wrong-schema-spreads.md) | Fell | Fixed |
+| [A wrong old schema is served until its comparison ends](bugs/a-sealed-wrong-schema-spreads.md) | Fell | No call runs under it. Sessions are still sent it |
 | [All machines boot from snapshots with no flag](bugs/epochs-after-secret-snapshots.md) | Fell, at a price | Open |
 | [Restored former seats serve alone](bugs/h10-folder-from-before-the-cluster-grew.md) | Fell, at the same price | Open |
 | [A machine is rolled back with its process](bugs/h10-two-histories-meet.md) | Stands for the loss, fell for the silence | Open |

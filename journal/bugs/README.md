@@ -14,7 +14,7 @@ A bug that touches several parts stands under one of them.
 | [A failover waits for a slow follower's backlog](a-failover-waits-for-a-slow-followers-backlog.md) | Open |
 | [A machine from before the cluster grew serves alone](h10-folder-from-before-the-cluster-grew.md) | Open |
 | [A restart beside an empty disk and lost tables leaves no majority](a-restart-beside-lost-tables-leaves-no-majority.md) | Open |
-| [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Fixed |
+| [A schema that was wrong before it was sealed spread to every node](a-sealed-wrong-schema-spreads.md) | Partly fixed |
 | [A `seats lost` that failed later reset a healthy cluster](a-failed-order-leaves-an-era.md) | A limit |
 | [A stream of large commits can keep a read replica copying](large-entries-outrun-a-replica.md) | A limit |
 | [A wrong disk row was served and copied until somebody ran `verify`](a-wrong-row-is-served-until-it-is-found.md) | Partly fixed |

@@ -14,5 +14,9 @@
 - **It was still described**, and stale reads used it on a replica, or on the wrong seat once that had lost the lead. Now every node polls the seats, and withholds its tables until a majority stores the schema in use. The lock manager withholds the definitions too.
   That replaced the rule by which a follower's own disk was a witness, since after a restart it cannot know that the schema did not come from there. At level 6 a node's start now takes one more round trip, and a majority in reach.
   The first try stopped the cluster: a node that withheld its disk tables also withheld its stored schema, so nobody answered a poll. `WrongSchemaTest.norIsItDescribedMeanwhile` and `norDoesAReplicaServeUnderIt`
+- **Errors still came from it**, as an independent test found with one of three seats away. A true definition got `already_defined`, the wrong one succeeded, and a write or an index of a true column got `no_such_column`. Only rows and the description were withheld, and those answers come before either.
+  Now the same check comes before a program with any step is compiled, and before every change of the schema that a client asks for. It costs one read of a flag for each compilation. `WrongSchemaTest.norIsATrueDefinitionRefusedByIt`, `norAnIndexOfATrueColumn` and `norAWriteOfATrueColumn`
+- **Open.** A session is still sent that schema unasked, so `lastKnownSchema()` shows it until the repair. By reading, a watch also looks up its table and prefix there, so a wrong table name or type of key would end it.
+  Holding the schema back changes what every answer may assume of its session, and was not tried. `WrongSchemaTest.norIsItSentToAClientUnasked` is expected to fail.
 - **Older nodes.** One that still runs 0.7.0 asks nobody, and nothing can change that.
 - **Test.** `WrongSchemaTest`

@@ -14,6 +14,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Row;
 import io.twinlog.client.Twinlog;
 import io.twinlog.node.NodeSettings;
@@ -68,20 +69,50 @@ class WrongSchemaTest {
     void noCallRunsUnderItMeanwhile() {
         resetWithEachSeatWrong(
                 true,
-                () -> assertThat(cluster.await(count(cluster.connect().withTimeout(Duration.ofMinutes(1)), "a", DISK)))
-                        .isOne());
+                () -> assertThat(cluster.await(count(patient(), "a", DISK))).isOne());
     }
 
     @Test
     void norIsItDescribedMeanwhile() {
         resetWithEachSeatWrong(
                 true,
-                () -> assertThat(text(cluster.await(cluster.connect()
-                                .withTimeout(Duration.ofMinutes(1))
-                                .tables()
-                                .schemaAsync())))
+                () -> assertThat(text(cluster.await(patient().tables().schemaAsync())))
                         .as("the schema that a client is given")
                         .doesNotContain(WRONG));
+    }
+
+    @Test
+    void norIsATrueDefinitionRefusedByIt() {
+        resetWithEachSeatWrong(true, () -> cluster.await(patient().tables().createAsync(counters(diskTable(DISK)))));
+    }
+
+    @Test
+    void norAnIndexOfATrueColumn() {
+        IndexDefinition index = new IndexDefinition("by_count", List.of(RIGHT), false);
+        resetWithEachSeatWrong(true, () -> cluster.await(patient().tables().createIndexAsync(DISK, index)));
+    }
+
+    @Test
+    void norAWriteOfATrueColumn() {
+        resetWithEachSeatWrong(true, () -> cluster.await(increment(patient(), "b", DISK, MEMORY)));
+    }
+
+    @Test
+    @KnownBug(journal = "a-sealed-wrong-schema-spreads", failsWith = "the schema that a client has heard of")
+    void norIsItSentToAClientUnasked() {
+        resetWithEachSeatWrong(true, () -> {
+            Twinlog db = cluster.connect();
+            cluster.await(db.reads().versionAsync());
+
+            assertThat(text(db.tables().lastKnownSchema()))
+                    .as("the schema that a client has heard of")
+                    .doesNotContain(WRONG);
+        });
+    }
+
+    /** Its calls outlast a comparison on slow disks. */
+    private Twinlog patient() {
+        return cluster.connect().withTimeout(Duration.ofMinutes(1));
     }
 
     @Test
@@ -93,9 +124,7 @@ class WrongSchemaTest {
             cluster.await(
                     "it has the schema",
                     () -> text(replica.node().engine().stillMemory().schema()).contains(WRONG));
-            Twinlog there = cluster.connect()
-                    .withTimeout(Duration.ofMinutes(1))
-                    .onNode(replica.host().address());
+            Twinlog there = patient().onNode(replica.host().address());
 
             Optional<Row> row = Optional.empty();
             for (int tries = 0; row.isEmpty() && tries < 600; tries++) {
@@ -265,13 +294,17 @@ class WrongSchemaTest {
     private void expectRepairOf(SimulatedNode wrong) {
         cluster.await("the level rises", () -> wrong.node().cluster().featureLevel() == FeatureLevel.HIGHEST);
 
-        for (SimulatedNode node : cluster.nodes().subList(0, 3)) {
-            assertThat(text(node.node().disk().schema()))
-                    .as("stored on %s", node)
+        // A replica, which comes after the seats, stores no schema.
+        for (SimulatedNode seat : cluster.nodes().subList(0, 3)) {
+            assertThat(text(seat.node().disk().schema()))
+                    .as("stored on %s", seat)
                     .contains(RIGHT)
                     .doesNotContain(WRONG);
+        }
+        for (SimulatedNode node : cluster.nodes()) {
             assertThat(text(node.node().engine().stillMemory().schema()))
                     .as("served by %s", node)
+                    .contains(RIGHT)
                     .doesNotContain(WRONG);
             assertThat(node.node().integrity().status().divergences()).isEqualTo(node.equals(wrong) ? 1 : 0);
         }

@@ -90,6 +90,9 @@ final class Compiler {
     }
 
     static Plan compile(Program program, Workspace workspace) {
+        if (!program.steps().isEmpty()) {
+            SchemaChanges.checkNotWithheld(workspace);
+        }
         KeyedRequests.checkPlaceOfRecord(program, workspace.schema());
         Compiler compiler = new Compiler(workspace);
         long allocatedBefore = workspace.heap.read();

@@ -43,8 +43,18 @@ public final class SchemaChanges {
             if (!workspace.state.actsAsPrimary()) {
                 throw workspace.state.notPrimary();
             }
+            checkNotWithheld(workspace);
             change.run(workspace, result);
         };
+    }
+
+    /** No answer may rest on a schema that could have come from one wrong disk, not even an error. */
+    static void checkNotWithheld(Workspace workspace) {
+        if (!workspace.state.isSchemaSeconded() && needsMigration(workspace.schema())) {
+            throw ErrorCode.UNAVAILABLE.failure(
+                    "the schema is withheld until a majority of the seats is seen to store the one in use."
+                            + " Bring back any absent seats; `twinlog verify` shows a difference");
+        }
     }
 
     private static Operation changeFor(Command command) {
@@ -61,10 +71,7 @@ public final class SchemaChanges {
 
     /** The time by which rows expire follows the schema, if it runs. Identities go only with the schema that the session is sent. */
     private static void read(Workspace workspace, ByteSink result) {
-        if (needsMigration(workspace.schema()) && !workspace.state.isSchemaSeconded()) {
-            throw ErrorCode.UNAVAILABLE.failure(
-                    "the schema is withheld until a majority of the seats is seen to store the one in use");
-        }
+        checkNotWithheld(workspace);
         workspace.schema().withoutRowData().with(Identities.NONE).write(result);
         ExpiryClock clock = workspace.state.expiryClock();
         boolean running = clock.isRunning();

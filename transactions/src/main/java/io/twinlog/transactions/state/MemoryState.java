@@ -43,7 +43,7 @@ public final class MemoryState {
     private volatile long clusterId;
     private volatile boolean schemaConfirmed;
     private volatile String waitForOtherSite = "";
-    private boolean schemaSeconded;
+    private volatile boolean schemaSeconded;
     private boolean differsFromOwnDisk;
     private long registration;
     private String registeredNode = "";
