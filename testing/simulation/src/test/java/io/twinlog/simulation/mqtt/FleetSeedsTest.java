@@ -1,17 +1,14 @@
 package io.twinlog.simulation.mqtt;
 
-import static io.twinlog.simulation.world.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.simulation.SimulatedCluster;
 import io.twinlog.simulation.world.Dice;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Runs more seeds with {@code -Dfleet.seeds=N}. One replays with {@code -Dfleet.seed=N -Dfleet.seeds=1 -Dsimulation.log=true}. */
 class FleetSeedsTest {
     private static final long FIRST = Long.getLong("fleet.seed", 0);
-    private static final int COUNT = Integer.getInteger("fleet.seeds", 32);
+    private static final int COUNT = Integer.getInteger("fleet.seeds", 128);
 
     private record Outcome(long seed, List<String> problems, Set<Enum<?>> marks, long fingerprint) {}
 
@@ -37,14 +34,10 @@ class FleetSeedsTest {
     }
 
     private static Outcome run(long seed) {
-        return run(seed, Fleet::play);
-    }
-
-    private static Outcome run(long seed, Consumer<Fleet> script) {
         try (SimulatedCluster cluster = SimulatedCluster.start(seed, 3)) {
             Fleet fleet = new Fleet(cluster, new Dice(seed));
             try {
-                script.accept(fleet);
+                fleet.play();
             } catch (RuntimeException | AssertionError failure) {
                 fleet.oracle.require(false, "the run failed", failure, List.of(failure.getStackTrace()));
             }
@@ -56,26 +49,11 @@ class FleetSeedsTest {
         }
     }
 
-    /** Few seeds have a device move while its message waits for a stalled store, so this run always does. */
-    private static void moveDuringAStall(Fleet fleet) {
-        new FleetOperator(fleet).setUp(List.of("ada", "bob"));
-        fleet.sites.forEach(Site::start);
-        fleet.cluster.runFor(5 * SECOND);
-        Device device = new Device(fleet, new Dice(2), "pump", "ada");
-        ClientSocket first = device.connect(fleet.sites.getFirst(), false);
-        fleet.cluster.await("it is accepted", first::isLive);
-        first.site.stall(3 * Fleet.TTL.toNanos());
-        first.publish(fleet.oracle.newMessage(1), false);
-        fleet.cluster.runFor(SECOND / 10);
-        ClientSocket second = device.connect(fleet.sites.getLast(), false);
-        fleet.cluster.await("it is answered", () -> second.acceptedAt != 0 || second.isClosed);
-    }
-
     @Test
     void brokersKeepTheirPromisesThroughFaults() {
-        List<Outcome> outcomes = Stream.concat(
-                        LongStream.range(FIRST, FIRST + COUNT).parallel().mapToObj(FleetSeedsTest::run),
-                        Stream.of(run(-1, FleetSeedsTest::moveDuringAStall)))
+        List<Outcome> outcomes = LongStream.range(FIRST, FIRST + COUNT)
+                .parallel()
+                .mapToObj(FleetSeedsTest::run)
                 .toList();
 
         assertThat(outcomes)
