@@ -500,9 +500,14 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
   });
 
   for (const name of ["memory", "redis", "redis-12"]) {
-    for (const firstQos of /** @type {const} */ ([0, 1])) {
-      test(`gets each message once on ${name} that matches filters with QoS ${firstQos} and 1`, async () => {
-        const id = `twofold-${name}-${firstQos}`;
+    for (const [firstQos, last, lastQos] of /** @type {const} */ ([
+      [0, "+", 1],
+      [1, "+", 1],
+      [1, "a", 0],
+    ])) {
+      const todo = name !== "memory" && (firstQos === 0 || lastQos === 0) && "a known bug";
+      test(`gets each message once on ${name} that matches filters with QoS ${firstQos} and ${lastQos}`, async (t) => {
+        const id = `twofold-${name}-${firstQos}-${lastQos}`;
         const sender = await RawDevice.connect(brokers[name].port, `to-${id}`);
         const texts = Array.from({ length: 20 }, (_, i) => `${i + 1}`);
         const sendAll = async () => {
@@ -512,16 +517,15 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
           for (let answers = 0; answers < texts.length; answers++) await sender.next("puback");
         };
         const device = await resume(name, id);
-        await device.subscribeAsync({ [`${id}/#`]: { qos: firstQos }, [`${id}/+`]: { qos: 1 } });
+        await device.subscribeAsync({ [`${id}/#`]: { qos: firstQos }, [`${id}/${last}`]: { qos: lastQos } });
         await sendAll();
         await until(() => device.received.length >= texts.length);
         assert.deepEqual(await heardBy(device), texts);
-        // Redis keeps a message that Aedes has sent with QoS 0.
-        if (name !== "memory" && firstQos === 0) return;
         await sendAll();
         const back = await resume(name, id);
         await until(() => back.received.length >= texts.length);
-        assert.deepEqual(await heardBy(back), texts);
+        const heard = await heardBy(back);
+        await t.test("and only the new ones when it returns", { todo }, () => assert.deepEqual(heard, texts));
       });
     }
   }

@@ -700,6 +700,7 @@ A bug that touches several parts stands under one of them.
 | [A message of QoS 2 arrives twice if its broker dies](a-dead-broker-leaves-no-receipts.md) | Open |
 | [A receipt that a device has forgotten lasts until it has gone on for three seconds](a-forgotten-receipt-lasts-three-seconds.md) | Open |
 | [A repeat without DUP was doubled once its device had gone on](a-late-repeat-without-dup-is-doubled.md) | Partly fixed |
+| [On Aedes, an overlapping filter with QoS 0 repeats messages](a-filter-with-qos-0-repeats-messages-on-aedes.md) | Partly fixed |
 | [A restore revives an open QoS 2 number](a-restore-revives-an-open-number.md) | Open |
 | [Aedes's store in memory delivered a finished message of QoS 2 again](aedes-in-memory-repeats-a-finished-message.md) | Fixed |
 | [After a restore that changed a seat, a broker refused everyone](b7-restore-with-another-seat.md) | An assumption |

@@ -12,6 +12,12 @@ export function queueEachMessageOnce(store) {
     enqueue([...new Map(recipients.map((recipient) => [recipient.clientId, recipient])).values()], ...rest);
   if (connectionOf(store)) return;
   const clear = store.outgoingClearMessageId.bind(store);
+  const update = store.outgoingUpdate.bind(store);
+  store.outgoingUpdate = async (client, packet, ...rest) => {
+    await update(client, packet, ...rest);
+    // An exact filter has lowered the QoS, so no acknowledgement will clear it.
+    if (packet.cmd === "publish" && packet.qos === 0) await clear(client, packet);
+  };
   const nextId = parkingIds();
   store.outgoingClearMessageId = (client, packet, ...rest) =>
     packet.messageId === undefined ? clearer(store, client.id, nextId)(packet) : clear(client, packet, ...rest);
