@@ -154,6 +154,8 @@ public final class Connection {
 
     /** Only once it has its client ID. That of a revoked connection resumes nothing. */
     public Resumption resumption() {
+        // Before the grant, since the version moves on as soon as a loss has revoked that.
+        Version userVersion = broker.logins().userVersionOf(login);
         Login.Grant grant = login.grant;
         User row = grant == null ? User.MISSING : grant.row();
         String hash = Login.fingerprintIn(grant);
@@ -164,7 +166,7 @@ public final class Connection {
                 request.address(),
                 connectedAt,
                 hash,
-                broker.logins().userVersionOf(login),
+                userVersion,
                 login.provenStamp);
     }
 

@@ -205,7 +205,7 @@ public final class Logins implements AutoCloseable {
 
     /** For the {@link Resumption} of a login that has not been revoked. */
     Version userVersionOf(Login login) {
-        return BinaryOperator.<Version>maxBy(Version::compareTo).apply(login.firstReadBy, heardThrough);
+        return BinaryOperator.<Version>maxBy(Version::compareTo).apply(login.firstReadBy, stamps.actedThrough());
     }
 
     /** Fails with {@link Denied} if a change since the resumption was made has ended it. The present row must have accepted the login. */

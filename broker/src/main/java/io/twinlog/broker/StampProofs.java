@@ -17,6 +17,12 @@ final class StampProofs {
     private final Queue<Read> unproven = new ArrayDeque<>();
     private final Set<Object> holds = new HashSet<>();
     private Version heardThrough = Version.ZERO;
+    private volatile Version actedThrough = Version.ZERO;
+
+    /** Each login that a loss or gap up to here ends has been revoked. Safe on any thread. */
+    Version actedThrough() {
+        return actedThrough;
+    }
 
     /** A row with another stamp than the last has accepted a login that was open before. Its listener is about to hear of that. */
     void onNewStamp(Login login, long stamp, Version readBy) {
@@ -47,6 +53,7 @@ final class StampProofs {
     void forget() {
         unproven.clear();
         holds.clear();
+        actedThrough = Version.ZERO;
         heardThrough = Version.ZERO;
     }
 
@@ -55,6 +62,9 @@ final class StampProofs {
     }
 
     private void prove() {
+        if (holds.isEmpty()) {
+            actedThrough = heardThrough;
+        }
         while (!unproven.isEmpty() && isProven(unproven.element().readBy)) {
             Read read = unproven.remove();
             Login.Listener listener = read.login.listener;

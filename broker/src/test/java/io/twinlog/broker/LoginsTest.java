@@ -109,6 +109,26 @@ class LoginsTest {
         assertThat(List.of(before, after)).map(open -> open.login.provenStamp).containsExactly(1L, 3L);
     }
 
+    @Test
+    void aTicketDoesNotPassALossThatHasYetToBeActedOn() {
+        Version quiet = new Version(1, 3);
+        Version later = new Version(1, 9);
+        Connection open = accepted();
+        logins.onUsersThrough(quiet);
+        accepted();
+
+        network = new CompletableFuture<>();
+        logins.onLoss(UserLoss.ofAll("ada", new Version(1, 5)));
+        logins.onUsersThrough(later);
+        assertThat(Waiting.until(() -> logins.readThrough().equals(later), NEVER))
+                .isTrue();
+        assertThat(logins.userVersionOf(open.login)).isEqualTo(quiet);
+
+        network.complete(true);
+        open.revoked.join();
+        assertThat(logins.userVersionOf(accepted().login)).isEqualTo(later);
+    }
+
     private static User stamped(long stamp) {
         return user(HASH).with("ada", List.of(HASH), Policy.NONE, stamp);
     }
