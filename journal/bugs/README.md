@@ -509,6 +509,7 @@ A bug that touches several parts stands under one of them.
 | [A forced switch closed all of RabbitMQ's connections](a-forced-switch-closed-rabbitmqs-connections.md) | Fixed |
 | [RabbitMQ kept a user that was deleted while its agent missed a switch](a-cut-off-agent-missed-a-loss-at-a-switch.md) | Fixed |
 | [A ticket passed a loss that had yet to be acted on](a-ticket-passed-a-loss.md) | Fixed |
+| [Each new stamp reached every device of its user](each-stamp-reached-every-device.md) | Fixed |
 | [A late fence misled a restore](a-late-fence-misled-a-restore.md) | Fixed |
 | [A standby kept the trail's entries of lost commits](a-standby-keeps-entries-of-lost-commits.md) | Fixed |
 | [A lost change of a password was not marked in the trail](a-lost-change-of-a-password-is-not-marked.md) | Fixed |

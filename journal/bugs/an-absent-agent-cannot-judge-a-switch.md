@@ -5,6 +5,7 @@
 **How it shows.** A broker or agent is stopped or cut off through a switch of sites.
 
 - A user that has only gained something meanwhile, such as a role or a second password, loses its devices. They can log in again.
+- So does one in whose row a program wrote a column of its own meanwhile, or [up to 5 s before an agent stopped](each-stamp-reached-every-device.md).
 - RabbitMQ's agent closes all connections if any user or permission changed meanwhile. So it does if it was down during a forced switch, or started after the last commit that the new site has.
 
 **Cause.** The new site's change log has none of the old site's changes. A stamp says that a row has changed, but not how: the user may have been disabled and enabled again.

@@ -108,6 +108,10 @@ public final class Login extends Chain<Login> {
             return hash == null || later.passwords().contains(hash);
         }
 
+        boolean equalsButForStamp(@Nullable Grant other) {
+            return other != null && Objects.equals(hash, other.hash) && row.equalsButForStamp(other.row);
+        }
+
         boolean hasHashAndRolesOf(Grant other) {
             return Objects.equals(hash, other.hash) && row.roles().equals(other.row.roles());
         }

@@ -74,6 +74,8 @@ public final class Logins implements AutoCloseable {
         }
     }
 
+    private static final int ROUNDS_BEFORE_A_NEW_STAMP_IS_TOLD = 5;
+
     private final TaskThread thread;
     private final ReadDeadlines unread;
 
@@ -88,9 +90,12 @@ public final class Logins implements AutoCloseable {
     /** How many accepted logins have each password. */
     private final Map<PasswordInUse, Use> inUse = new ConcurrentHashMap<>();
 
+    /** How many losses of each user wait for a read. Each holds back all tickets, so its read is never cancelled. */
+    private final Map<String, Integer> lossesInWait = new HashMap<>();
+
     private final BatchedReads<String, User> reads;
     private final Members members = new Members();
-    private final StampProofs stamps = new StampProofs();
+    private final StampProofs stamps;
 
     private final Supplier<Version> latestRead;
     private final PasswordChecks passwords;
@@ -111,6 +116,8 @@ public final class Logins implements AutoCloseable {
         this.passwords = passwords;
         this.onNewRows = onNewRows;
         this.times = times;
+        this.stamps = new StampProofs(
+                task -> thread.after(times.round.multipliedBy(ROUNDS_BEFORE_A_NEW_STAMP_IS_TOLD), task));
         this.unread = new ReadDeadlines(times.read, thread.nanoTime());
         thread.after(times.round, this::stepRound);
     }
@@ -250,12 +257,14 @@ public final class Logins implements AutoCloseable {
             return;
         }
         Runnable release = stamps.hold();
+        lossesInWait.merge(loss.user(), 1, Integer::sum);
         var unused = reads.read(loss.user(), true).whenComplete((row, error) -> {
             if (error != null) {
                 applyAfterARead(loss, ifEnabled);
             } else {
                 apply(loss, row, ifEnabled);
             }
+            lossesInWait.computeIfPresent(loss.user(), (user, count) -> count == 1 ? null : count - 1);
             release.run();
         });
     }
@@ -384,6 +393,7 @@ public final class Logins implements AutoCloseable {
         unread.onAnswer(thread.nanoTime());
         Map<String, User> former = new HashMap<>();
         Set<String> changed = new HashSet<>();
+        boolean hasNews = false;
         for (int i = 0; i < users.size(); i++) {
             Account account = accounts.get(users.get(i));
             if (account == null) {
@@ -391,14 +401,16 @@ public final class Logins implements AutoCloseable {
             }
             account.readBy = latestRead.get();
             if (!account.row.equals(rows.get(i))) {
+                boolean isNews = !account.row.equalsButForStamp(rows.get(i));
+                hasNews |= isNews;
                 former.put(users.get(i), account.row);
                 members.setRow(account, rows.get(i));
-                if (account.isInUse) {
+                if (isNews && account.isInUse) {
                     changed.add(users.get(i));
                 }
             }
         }
-        if (!former.isEmpty()) {
+        if (hasNews) {
             Callbacks.run(() -> onNewRows.accept(changed));
         }
         former.forEach((user, row) -> judgeAll(Objects.requireNonNull(accounts.get(user)), row));
@@ -494,6 +506,7 @@ public final class Logins implements AutoCloseable {
         } else {
             login.match = match.orElse(null);
             Login.Grant former = login.grant;
+            Login.Grant next = new Login.Grant(row, login.match);
             if (former == null) {
                 login.firstReadBy = account.readBy;
             }
@@ -501,9 +514,8 @@ public final class Logins implements AutoCloseable {
                 login.provenStamp = row.stamp();
             } else if (row.stamp()
                     != (former == null ? login.provenStamp : former.row().stamp())) {
-                stamps.onNewStamp(login, row.stamp(), account.readBy);
+                stamps.onNewStamp(login, row.stamp(), account.readBy, next.equalsButForStamp(former));
             }
-            Login.Grant next = new Login.Grant(row, login.match);
             if (login.isFoundByPassword() && (former == null || !former.hasHashAndRolesOf(next))) {
                 inUse.merge(
                         new PasswordInUse(login.user, login.password),
@@ -518,9 +530,10 @@ public final class Logins implements AutoCloseable {
     private void grant(Login login, Login.Grant next) {
         Login.Listener listener = login.listener;
         if (!next.equals(login.grant)) {
+            boolean isNews = !next.equalsButForStamp(login.grant);
             login.grant = next;
             login.isExternal = false;
-            if (listener != null && login.verdict.isDone()) {
+            if (isNews && listener != null && login.verdict.isDone()) {
                 Callbacks.run(listener::onChanged);
             }
         }
@@ -583,7 +596,9 @@ public final class Logins implements AutoCloseable {
         if (account.logins == null) {
             accounts.remove(login.user);
             members.setRow(account, User.MISSING);
-            reads.cancel(login.user);
+            if (!lossesInWait.containsKey(login.user)) {
+                reads.cancel(login.user);
+            }
         }
     }
 

@@ -44,6 +44,10 @@ record User(
         return stamp != 0 && stamp == earlierStamp;
     }
 
+    boolean equalsButForStamp(User other) {
+        return other.equals(new User(state, passwords, roles, tenant, clientIds, policies, other.stamp));
+    }
+
     boolean mayUse(String clientId) {
         return clientIds.isEmpty() || isEntitledTo(clientId);
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +128,52 @@ class LoginsTest {
         network.complete(true);
         open.revoked.join();
         assertThat(logins.userVersionOf(accepted().login)).isEqualTo(later);
+    }
+
+    @Test
+    void aChangeOfOnlyTheStampIsNotToldAtOnce() {
+        AtomicInteger told = followStamps(NEVER);
+        for (int stamp = 2; stamp < 20; stamp++) {
+            change(stamped(stamp));
+            accepted();
+        }
+        assertThat(told).hasValue(0);
+
+        change(user(HASH, "admins"));
+        accepted();
+        assertThat(told).as("a new role, to the broker and to the login").hasValue(2);
+    }
+
+    @Test
+    void butItDoesRenewTheTicket() {
+        AtomicInteger told = followStamps(Duration.ofMillis(10));
+        change(stamped(2));
+        assertThat(Waiting.until(() -> told.get() > 0, NEVER)).isTrue();
+    }
+
+    /** Counts what the broker and one login are told. */
+    private AtomicInteger followStamps(Duration round) {
+        AtomicInteger told = new AtomicInteger();
+        logins.close();
+        logins = new Logins(
+                this::read,
+                () -> Version.ZERO,
+                new PasswordChecks(Logins::newThread),
+                changed -> told.addAndGet(changed.size()),
+                new Logins.Times(NEVER, NEVER, round),
+                newThread());
+        rows.put("ada", stamped(1));
+        Login.Listener listener = new Login.Listener() {
+            @Override
+            public void onRevoked() {}
+
+            @Override
+            public void onChanged() {
+                told.incrementAndGet();
+            }
+        };
+        logins.open("ada", KEY, null, listener).verdict.join();
+        return told;
     }
 
     private static User stamped(long stamp) {
