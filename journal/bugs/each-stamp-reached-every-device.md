@@ -9,6 +9,6 @@
 **Fix.** If the stamp is all that changed, caches are not told, and each login is told at most once in 5 s. Any other change is told at once.
 Not to tell logins at all would leave their tickets with an old stamp for ten minutes, and a missed switch would then close their devices. The 5 s that remain are part of [an open bug](an-absent-agent-cannot-judge-a-switch.md).
 
-**Cost.** Each write still has the user's logins judged again, in memory.
+**Cost.** Each write still has the user's logins judged again, in memory. Two runs of the same test gave 56,363 and 58,411 events, and 5.0 and 5.5 s of CPU.
 
 **Tests.** `LoginsTest.aChangeOfOnlyTheStampIsNotToldAtOnce` and `butItDoesRenewTheTicket`.
