@@ -290,6 +290,7 @@ A bug that touches several parts stands under one of them.
 | [The repeat of a keyed, paged count got no answer once its index and column were dropped](k1-repeated-count-gets-no-answer.md) | Fixed |
 | [The repeat of an erased request was refused in the epoch that had committed it](k1-erased-repeat-is-refused-in-the-old-epoch.md) | Fixed |
 | [The rows of a lost answer could not be read after a change of the schema](s9-a-lost-answer-is-unreadable.md) | Fixed |
+| [Late clients and repeated failovers kept a dead holder's lease for ever](a-crowd-kept-a-dead-lease-for-ever.md) | Fixed |
 | [The rows of an ended lease stayed for ever](n13-rows-of-an-ended-lease-stay.md) | Fixed |
 | [Transactions that had yet to commit passed a table's cap together](uncommitted-transactions-pass-a-cap.md) | Fixed |
 | [Two histories from one snapshot gave their tables the same ids](two-histories-share-table-ids.md) | Fixed |
@@ -715,6 +716,7 @@ A bug that touches several parts stands under one of them.
 | [A broker that started just after a reset doubled a message of QoS 2](a-new-broker-takes-a-live-one-for-dead-after-a-reset.md) | Fixed |
 | [A broker that was behind missed a change of a user that had been undone](a-running-broker-misses-an-undone-change.md) | Fixed |
 | [An era closed every device](an-era-closed-every-device.md) | Fixed |
+| [An era that loses a whole epoch closes the devices of changed users](an-era-that-loses-an-epoch-closes-changed-users.md) | Open |
 | [A broker that was given only the seat that a restore left behind never found the new cluster](b7-broker-knows-only-the-seat-left-behind.md) | Fixed |
 | [A change of a user that was undone while its agent was down closed nothing](an-undone-change-of-a-user-is-missed.md) | Fixed |
 | [A clean start that was given up hid a session from the next](an-abandoned-clean-start-hides-a-session.md) | Fixed |

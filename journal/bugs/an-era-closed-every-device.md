@@ -18,7 +18,7 @@ A replay also passes a divergence, and takes a moved commit that may have come b
 
 **Not chosen.** Letting every reader go on, as at a paired site, would have changed the continuous backups of all clusters. [That has hidden lost commits once](a-paired-backup-hides-an-era.md).
 
-**Where the log still cannot tell.** The disks have lost the whole epoch of the broker's version, the table of users was altered between that version and the era, or `recover` or a restore has begun a new cluster. RabbitMQ's agent must know what was undone, so it still closes everybody.
+**Where the log still cannot tell.** The disks have lost the whole epoch of the broker's version, the table of users was altered between that version and the era, or `recover` or a restore has begun a new cluster. In the first two cases the [stamps](../row-stamps.md) decide, which leaves [an open bug](an-era-that-loses-an-epoch-closes-changed-users.md). RabbitMQ's agent must know what was undone, so it still closes everybody.
 
 **Cost.** One kind of disk entry, one request, and a number in the log's outline. The old commits take their room until their retention ends.
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.broker.passwords.PasswordHash;
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Columns;
 import io.twinlog.client.Steps;
 import io.twinlog.client.Twinlog;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +73,7 @@ class EraTest {
             DISABLED_FOR_A_WHILE.forEach(user -> tickets.put(user, ticketOf(user, away)));
             disableAndEnable("before");
             copyTheDisk();
-            update("role", with("roles", "pumps,valves"));
-            update("tenant", with("tenant", "other"));
-            List.of("password", "user").forEach(this::putUser);
+            giveWhatTheEraUndoes();
             ALL.forEach(user -> tickets.computeIfAbsent(user, first -> ticketOf(user, away)));
         }
         Set<String> closed = ConcurrentHashMap.newKeySet();
@@ -98,15 +99,68 @@ class EraTest {
         }
     }
 
+    @Test
+    void aCopyOfAStoppedNodeKeepsTheUnchangedAndNobodyWhoLostSomething() throws IOException {
+        assertThat(whoResumesOnACopyOfAStoppedNode()).contains("unchanged").isSubsetOf(KEPT);
+    }
+
+    @Test
+    @KnownBug(journal = "an-era-that-loses-an-epoch-closes-changed-users", failsWith = "the user that has only gained")
+    void andThoseWhoHaveOnlyGained() throws IOException {
+        assertThat(whoResumesOnACopyOfAStoppedNode())
+                .as("the user that has only gained")
+                .contains("promoted");
+    }
+
+    /** The start after the copy begins an epoch of which the copy knows nothing. */
+    private List<String> whoResumesOnACopyOfAStoppedNode() throws IOException {
+        List<Resumption> tickets = new ArrayList<>();
+        try (Broker away = open("east")) {
+            tickets.add(ticketOf("before", away));
+        }
+        disableAndEnable("before");
+        cluster.kill();
+        copyTheFiles();
+        cluster.start();
+        cluster.awaitReady();
+        giveWhatTheEraUndoes();
+        try (Broker away = open("east")) {
+            ALL.stream().filter(user -> !user.equals("before")).forEach(user -> tickets.add(ticketOf(user, away)));
+        }
+
+        putTheDiskBack();
+        update("promoted", with("roles", "pumps,valves"));
+        disableAndEnable("after");
+
+        try (Broker back = open("east")) {
+            // The oldest comes last, since its replay would serve the others too.
+            Collections.reverse(tickets);
+            return tickets.stream()
+                    .filter(ticket -> resumes(ticket, back))
+                    .map(Resumption::user)
+                    .toList();
+        }
+    }
+
+    private void giveWhatTheEraUndoes() {
+        update("role", with("roles", "pumps,valves"));
+        update("tenant", with("tenant", "other"));
+        List.of("password", "user").forEach(this::putUser);
+    }
+
     private void copyTheDisk() throws IOException {
         cluster.pause();
+        copyTheFiles();
+        cluster.resume();
+    }
+
+    private void copyTheFiles() throws IOException {
         Path data = cluster.dataFolder("n1");
         try (Stream<Path> files = Files.walk(data)) {
             for (Path file : files.toList()) {
                 Files.copy(file, oldCopy.resolve(data.relativize(file)));
             }
         }
-        cluster.resume();
     }
 
     private void putTheDiskBack() throws IOException {

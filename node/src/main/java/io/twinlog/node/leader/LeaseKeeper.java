@@ -18,7 +18,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +36,11 @@ final class LeaseKeeper {
     /** A lease that has had a grace gets no more once it is this far overdue. */
     private static final long MOST_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    /** A client that needs longer to come to a new lock manager is taken to have waited in a crowd. */
-    private static final long PROMPT_RETURN_NANOS = GRACE_NANOS / 2;
-
-    /** The crowd counts as let in once none of it has come for this long. */
-    private static final long CROWD_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /**
+     * A lease waits for a crowd at most this many times what was left of its TTL. The noted silence uses that up, so the bound
+     * holds across failovers.
+     */
+    private static final int TTLS_IN_A_CROWD = 3;
 
     private static final long MOST_OVERDUE_IN_A_CROWD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -50,12 +49,13 @@ final class LeaseKeeper {
     /**
      * @param dueNanos the deadline before any grace
      * @param isInherited whether this lock manager has had no word of the lease
+     * @param crowdNanos how long after it is due it may wait for a crowd
      */
-    private record Deadline(long atNanos, long number, long dueNanos, boolean isInherited) {}
+    private record Deadline(long atNanos, long number, long dueNanos, boolean isInherited, long crowdNanos) {}
 
     private final EngineContext context;
     private final Sequencer sequencer;
-    private final LongSupplier lastReturnNanos;
+    private final Crowd returns;
 
     private final LeaseSweeper sweeper;
     private final IdleTimes silences;
@@ -69,20 +69,20 @@ final class LeaseKeeper {
     private final long startNanos;
     private long lastTickNanos;
 
-    /** When the first renewal of an inherited lease last came late. A client that attached ahead of time shows only in this. */
-    private long lateRenewalNanos = Long.MIN_VALUE;
+    /** The late first renewals of inherited leases. A client that attached ahead of time shows only in these. */
+    private final Crowd renewals;
 
     /** Renewals that waited through the last stall may still be on their way until this time. */
     private long recoveredNanos = Long.MIN_VALUE;
 
-    /** @param lastReturnNanos see {@link SessionKeeper#lastReturnNanos} */
-    LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls, LongSupplier lastReturnNanos) {
+    LeaseKeeper(EngineContext context, Sequencer sequencer, OwnCalls ownCalls, Crowd returns) {
         this.context = context;
         this.sequencer = sequencer;
-        this.lastReturnNanos = lastReturnNanos;
+        this.returns = returns;
 
         this.sweeper = new LeaseSweeper(context, sequencer, ownCalls);
         this.startNanos = this.lastTickNanos = context.clock().nowNanos();
+        this.renewals = new Crowd(startNanos);
         List<LeaseRow> leases = LeaseRow.all(context.memory());
         this.silences = new IdleTimes(
                 new ProgressNotes(context, sequencer, ProgressNotes.Topic.LEASE_SILENCE),
@@ -95,14 +95,14 @@ final class LeaseKeeper {
                 sweeper.add(lease.number());
             } else {
                 long leftNanos = TimeUnit.MILLISECONDS.toNanos(lease.ttlMs()) - silences.inheritedNanos(lease.number());
-                extend(lease.number(), Math.max(0, leftNanos) + GRACE_NANOS, true);
+                inherit(lease.number(), Math.max(0, leftNanos));
             }
         }
     }
 
     /** A lease's time starts when its grant is answered. */
     Consumer<Reply> onGrant(int ttlMs, Consumer<Reply> caller) {
-        return onDone(caller, done -> extend(done.position(), TimeUnit.MILLISECONDS.toNanos(ttlMs), false));
+        return onDone(caller, done -> extend(done.position(), TimeUnit.MILLISECONDS.toNanos(ttlMs)));
     }
 
     Consumer<Reply> onClose(long number, Consumer<Reply> caller) {
@@ -124,9 +124,9 @@ final class LeaseKeeper {
         long ttlNanos = TimeUnit.MILLISECONDS.toNanos(lease.ttlMs());
         Deadline before = deadlines.get(lease.number());
         if (before != null && before.isInherited && now - startNanos > ttlNanos / 2) {
-            lateRenewalNanos = now;
+            renewals.onArrival(now);
         }
-        extend(lease.number(), ttlNanos, false);
+        extend(lease.number(), ttlNanos);
     }
 
     /** Zero if the lease is closed or overdue. */
@@ -141,10 +141,19 @@ final class LeaseKeeper {
                 : Math.max(0, deadline.atNanos - context.clock().nowNanos());
     }
 
-    private void extend(long number, long nanos, boolean isInherited) {
+    private void inherit(long number, long leftNanos) {
+        long crowdNanos = Math.min(TTLS_IN_A_CROWD * leftNanos, MOST_OVERDUE_IN_A_CROWD_NANOS);
+        extend(number, leftNanos + GRACE_NANOS, true, crowdNanos);
+    }
+
+    private void extend(long number, long nanos) {
+        extend(number, nanos, false, 0);
+    }
+
+    private void extend(long number, long nanos, boolean isInherited, long crowdNanos) {
         long at = context.clock().nowNanos() + Math.max(2 * TICK_NANOS + nanos, remainingNanos(number));
         lastTickNanos = deadlines.isEmpty() ? context.clock().nowNanos() : lastTickNanos;
-        set(new Deadline(at, number, at, isInherited));
+        set(new Deadline(at, number, at, isInherited, crowdNanos));
     }
 
     private void set(Deadline later) {
@@ -199,19 +208,13 @@ final class LeaseKeeper {
         if (passed.atNanos != passed.dueNanos && now - passed.dueNanos >= MOST_OVERDUE_NANOS) {
             until = now;
         }
-        if (passed.isInherited) {
-            until = Math.max(until, Math.min(crowdUntil(), passed.dueNanos + MOST_OVERDUE_IN_A_CROWD_NANOS));
-        }
+        long crowdUntil = Math.max(returns.untilNanos(), renewals.untilNanos());
+        until = Math.max(until, Math.min(crowdUntil, passed.dueNanos + passed.crowdNanos));
         if (until > now) {
-            set(new Deadline(until, passed.number, passed.dueNanos, passed.isInherited));
+            set(new Deadline(until, passed.number, passed.dueNanos, passed.isInherited, passed.crowdNanos));
         } else {
             toClose.add(passed.number);
         }
-    }
-
-    private long crowdUntil() {
-        long last = Math.max(lastReturnNanos.getAsLong(), lateRenewalNanos);
-        return last - startNanos > PROMPT_RETURN_NANOS ? last + CROWD_GAP_NANOS : Long.MIN_VALUE;
     }
 
     /** The number of a lease that has expired, if there is one. Each is given once. */

@@ -64,7 +64,7 @@ public final class LockManager {
         ownCalls = new OwnCalls(context.workers().getLast());
         sessions = new SessionKeeper(context, registration, sequencer, diskCommits, room);
         resends = new Resends(context, sequencer, diskCommits);
-        leases = new LeaseKeeper(context, sequencer, ownCalls, sessions::lastReturnNanos);
+        leases = new LeaseKeeper(context, sequencer, ownCalls, sessions.returns());
         leaseCalls = new LeaseCalls(context, sequencer, locks, leases);
         indexes = new IndexBuilder(context, sequencer, ownCalls);
         time = new TimeKeeper(context, registration, clockAsker);

@@ -42,8 +42,8 @@ public final class SessionKeeper {
 
     private final IdleTimes silences;
     private final long startNanos;
+    private final Crowd returns;
     private long nextSweepNanos;
-    private long lastReturnNanos;
 
     SessionKeeper(
             EngineContext context, long registration, Sequencer sequencer, DiskCommits diskCommits, MemoryQuota room) {
@@ -61,7 +61,8 @@ public final class SessionKeeper {
         }
         this.silences = new IdleTimes(
                 new ProgressNotes(context, sequencer, ProgressNotes.Topic.SESSION_SILENCE), clients.keySet());
-        this.startNanos = this.lastReturnNanos = context.clock().nowNanos();
+        this.startNanos = context.clock().nowNanos();
+        this.returns = new Crowd(startNanos);
     }
 
     /**
@@ -92,7 +93,7 @@ public final class SessionKeeper {
             unbind(client.link);
         }
         if (known != null && client.attempt == 0) {
-            lastReturnNanos = context.clock().nowNanos();
+            returns.onArrival(context.clock().nowNanos());
         }
         client.attempt = attach.attempt();
         client.heard = true;
@@ -104,9 +105,9 @@ public final class SessionKeeper {
         sequencer.afterCommit(() -> answer(client, attach.attempt()));
     }
 
-    /** When a client of an earlier lock manager last came to this one for the first time. */
-    long lastReturnNanos() {
-        return lastReturnNanos;
+    /** The first attaches of an earlier lock manager's clients. */
+    Crowd returns() {
+        return returns;
     }
 
     private ClientState admit(long id, String principal) {

@@ -89,6 +89,58 @@ class RepeatedFailoversTest extends EngineScenario {
         assertThat(count(MEMORY, "forgotten")).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 14", "15, 47"})
+    void orForThreeTtlsIfThatIsLess(int ttlSeconds, int secondsOfCrowd) {
+        forgetALeaseBeside(secondsOfCrowd * 2, ttlSeconds);
+
+        failOverAndLetTheCrowdIn(SECOND / 2);
+
+        assertThat(count(MEMORY, "forgotten")).isZero();
+    }
+
+    @Test
+    void aFewSlowClientsAreNoCrowd() {
+        forgetALeaseBeside(3, 3);
+
+        failOverAndLetTheCrowdIn(1500 * MILLISECOND);
+
+        assertThat(count(MEMORY, "forgotten")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "24, 2", "24, 5"})
+    void clientsThatAreLateAfterEachFailoverKeepNoLeaseForEver(int clients, int secondsInOffice) {
+        forgetALeaseBeside(0, 2);
+
+        for (int served = 0; count(MEMORY, "forgotten") > 0; served += secondsInOffice) {
+            assertThat(served).as("the seconds with a lock manager").isLessThan(4 * 2 + 2);
+            // New ones, since older clients have attached to the successor ahead of time.
+            List<SimulatedClient> late = many(clients, _ -> {
+                await(increment(cluster.connect(), "crowd", MEMORY));
+                return cluster.clients().getLast();
+            });
+            late.forEach(client -> client.task().pause());
+            SimulatedNode old = manager();
+            old.kill();
+            cluster.awaitLeader();
+            old.start();
+            cluster.runFor(SECOND / 2);
+            for (SimulatedClient client : late) {
+                cluster.runFor((secondsInOffice * SECOND - 1500 * MILLISECOND) / clients);
+                client.task().resume();
+            }
+            cluster.runFor(SECOND);
+            cluster.awaitReady(cluster.nodes());
+        }
+    }
+
+    private void forgetALeaseBeside(int clients, int ttlSeconds) {
+        many(clients, _ -> await(increment(cluster.connect(), "crowd", MEMORY)));
+        LeaseId forgotten = await(db.leases().grantAsync(Duration.ofSeconds(ttlSeconds)));
+        run(steps -> steps.put(MEMORY, row("forgotten", 1)).lease(forgotten));
+    }
+
     private void failOverAndLetTheCrowdIn(long nanosForEach) {
         List<SimulatedClient> crowd = cluster.clients().stream().skip(1).toList();
         crowd.forEach(client -> client.task().pause());
