@@ -536,6 +536,12 @@ class SharedQueuesTest {
     void aSendThatWasRefusedIsNoDuplicate() throws Exception {
         ClientSession sender = fleet.session(west, "office");
         ActiveMQServerMessagePlugin deleter = deleterAfterTheChoiceOf("jobs.once");
+        // Artemis forgets an address's duplicate IDs with its last queue.
+        west.server()
+                .createQueue(anycast("idle")
+                        .setAddress("jobs.once")
+                        .setFilterString("never = 1")
+                        .setDurable(false));
         ClientProducer producer = sender.createProducer("jobs.once");
         Message message = sender.createMessage(true).putStringProperty(Message.HDR_DUPLICATE_DETECTION_ID, "first");
         west.server().getBrokerMessagePlugins().add(0, deleter);
