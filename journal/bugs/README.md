@@ -834,6 +834,7 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A clean start missed the queues that a scale-down of Artemis had moved](a-clean-start-misses-a-scaled-down-queue.md) | Fixed |
 | [A scale-down of Artemis mishandled some backlogs](a-scale-down-mishandles-some-backlogs.md) | Partly fixed |
+| [An Artemis that started again after a scale-down kept the queues that it had given away](a-broker-keeps-the-queues-that-it-scaled-down.md) | Fixed |
 | [A message that is routed just after a new consumer could reach a successor](a-message-routed-in-doubt-has-no-generation.md) | Partly fixed |
 | [A send that meets the end of a queue's copy is refused](a-send-meets-its-queues-replacement.md) | Partly fixed |
 | [Artemis seemed to lose its sessions in a kill](artemis-seemed-to-lose-sessions-in-a-kill.md) | Not a bug |

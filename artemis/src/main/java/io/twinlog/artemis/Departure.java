@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.activemq.artemis.api.core.Pair;
+import org.apache.activemq.artemis.api.core.RoutingType;
 import org.apache.activemq.artemis.api.core.SimpleString;
 import org.apache.activemq.artemis.core.client.impl.ClientSessionFactoryInternal;
 import org.apache.activemq.artemis.core.message.impl.CoreMessage;
@@ -61,12 +62,26 @@ final class Departure extends PrimaryOnlyActivation {
                 .getDuplicateIDCaches()
                 .forEach((address, cache) -> duplicateIds.put(address, cache.getMap()));
         PrimaryOnlyActivation self = this;
-        return new BacklogSender(server, shelf.retired(), subscribed, commitInterval)
+        long sent = new BacklogSender(server, shelf.retired(), subscribed, commitInterval)
                 .scaleDown(
                         (ClientSessionFactoryInternal) LINK.get(self),
                         server.getResourceManager(),
                         duplicateIds,
                         server.getManagementService().getManagementAddress(),
                         SimpleString.of((String) PEER.get(self)));
+        // The sessions have gone, so after a start these would take messages for nobody.
+        for (Queue queue : subscribed) {
+            if (isSpent(queue)) {
+                // The broker's destroyQueue would end a shared queue on every broker.
+                queue.deleteQueue();
+            }
+        }
+        return sent;
+    }
+
+    private static boolean isSpent(Queue queue) {
+        return queue.getRoutingType() == RoutingType.MULTICAST
+                && !queue.isConfigurationManaged()
+                && QueueTraffic.countWithArrivals(queue) == 0;
     }
 }

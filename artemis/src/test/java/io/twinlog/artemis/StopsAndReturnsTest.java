@@ -364,6 +364,21 @@ class StopsAndReturnsTest extends MovingDevice {
                 .containsExactly(topic + ".a", topic + ".b");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theBrokerThatHasLeftStartsAgainWithoutTheQueue(boolean hasABacklog) throws Exception {
+        useANewPair();
+        leaveABacklog(topic, hasABacklog ? List.of("backlog") : List.of());
+        scaleDown();
+        home.server().start();
+
+        assertThat(home.server().locateQueue(id + "." + topic))
+                .as("the queue that it has given away")
+                .isNull();
+        assertThat(away.server().locateQueue(id + "." + topic)).isNotNull();
+        assertThat(addressesAtThePeer(id + "." + topic)).hasSize(hasABacklog ? 1 : 0);
+    }
+
     @Test
     void anEmptyQueueGoesOnAfterAScaleDownToo() throws Exception {
         useANewPair();
