@@ -593,6 +593,44 @@ describe("RabbitMQ with the agent as its back end", { timeout: 900_000 }, () => 
     );
   });
 
+  test("a session on a node that is starting stays its user's", async (t) => {
+    await site.twinlog("users add dawn-rival", "key");
+    await site.twinlog("put mqtt_policies subject=user:dawn-rival subscribe=last,pay/#");
+    await (await subscribeNewUser("dawn", ["pay/#"])).endAsync();
+    await agent.stop();
+    await startAgentWithRelay(
+      t,
+      (path) => path,
+      (path) => {
+        if (path.startsWith("/api/vhosts/")) return [200, '{"cluster_state":{"a@x":"running","b@x":"stopped"}}'];
+        if (path.includes("subscription-dawnqos1")) return path.includes("bindings") ? [200, "[]"] : [404, ""];
+      },
+    );
+    await assert.rejects(site.connect(port, "dawn", { username: "dawn-rival", clean: false }), { code: 4 });
+    await site.connect(port, "dawn-unused", { username: "dawn-rival" });
+    await t.test("also if a restore has just lost the ID's record", { todo: "a known bug" }, async () => {
+      await site.twinlog("delete mqtt_last_users client=dawn vhost=/");
+      assert.equal(await (await ask("user?username=dawn-rival&password=key&client_id=dawn")).text(), "deny");
+    });
+  });
+
+  test("an heir gets a session on a node that runs while another is down", async (t) => {
+    await site.twinlog("users add bequest", "key");
+    assert.ok((await manage("PUT", "queues/%2F/mqtt-subscription-bequestqos1", { durable: true })).ok);
+    await agent.stop();
+    await site.twinlog("sessions assign --user bequest --prefix bequest");
+    await startAgentWithRelay(
+      t,
+      (path) => path,
+      (path) => (path.startsWith("/api/nodes") ? [200, '[{"running":false},{"running":true}]'] : undefined),
+    );
+    const record = () => site.twinlog("get mqtt_last_users client=bequest vhost=/ --json").catch(() => "");
+    await until(async () => (await record()).includes('"user":""'));
+    const logIn = async (/** @type {string} */ user) =>
+      (await ask(`user?username=${user}&password=key&client_id=bequest`)).text();
+    assert.deepEqual([await logIn("ada"), await logIn("bequest")], ["deny", "allow"]);
+  });
+
   test("a clean session is not judged by the user that has its ID on another RabbitMQ", async () => {
     await site.twinlog("users import - --format artemis", "here=key\nthere=key\n");
     await site.twinlog("put mqtt_policies subject=user:there subscribe=alarms/#");

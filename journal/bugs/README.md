@@ -1009,6 +1009,8 @@ A bug that touches several parts stands under one of them.
 | --- | --- |
 | [A RabbitMQ session that cannot be listed locks its device out after a loss](an-unlistable-session-is-stuck-after-a-loss.md) | Partly fixed |
 | [Another user took a session while its node of RabbitMQ was down](a-stopped-rabbitmq-node-hides-its-sessions.md) | Partly fixed |
+| [Another user took a session while its node of RabbitMQ was starting](a-starting-rabbitmq-node-hides-its-sessions.md) | Partly fixed |
+| [An heir was refused while any node of RabbitMQ was down](a-stopped-rabbitmq-node-locks-heirs-out.md) | Fixed |
 | [RabbitMQ refuses a very long client ID](a-very-long-id-is-refused-on-rabbitmq.md) | Open |
 | [`brokers finish-upgrade` does not see an agent of 0.7.0 that serves RabbitMQ](an-upgrade-misses-an-old-agent-for-rabbitmq.md) | Open |
 | [An agent's new credential closed all of RabbitMQ's connections](a-new-credential-closes-rabbitmqs-connections.md) | Fixed |

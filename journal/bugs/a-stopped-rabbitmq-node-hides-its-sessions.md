@@ -7,8 +7,9 @@
 **Cause.** RabbitMQ answers 404 for such a node's queue, and lists none of its bindings. So the agent saw no session and no stamp, and let the ID pass as it does when the session is on another RabbitMQ.
 
 **Fix.** While a node is down, an ID that has a record and shows no stamp does not change its user. An ID with no record is still free, since each sweep records the sessions of stopped nodes too.
+That missed [the node's start](a-starting-rabbitmq-node-hides-its-sessions.md), and [locked heirs out](a-stopped-rabbitmq-node-locks-heirs-out.md).
 
-**Cost.** One more call to RabbitMQ for a login that changes an ID's user. While a node is down such a login is refused, even with a pattern for the ID, and on Khepri too.
+**Cost.** One more call to RabbitMQ for a login that changes an ID's user. While a node is down such a login is refused unless the session is in sight, even with a pattern for the ID, and on Khepri too.
 
 **What is left.** A subscription that was forbidden meanwhile queues messages from the node's return until its own agent has swept it: 7 messages at 10 a second. Its binding cannot be seen, and so not removed, any earlier.
 

@@ -16,7 +16,8 @@ record RabbitMqIds(
     private static final CompletableFuture<Boolean> NO = CompletableFuture.completedFuture(false);
     private static final String IS_ANOTHERS =
             "has another user's session, or has been used with other topics. Give its new user a pattern for it";
-    private static final String IS_HIDDEN = "may have another user's session on a node of RabbitMQ that is down";
+    private static final String IS_HIDDEN =
+            "may have another user's session on a node of RabbitMQ that is down or starting";
     private static final String IS_STUCK =
             "has a session that may have a forbidden subscription, which RabbitMQ cannot remove. Delete its queues";
 
@@ -61,12 +62,16 @@ record RabbitMqIds(
         }
         return lastUsers.claim(
                 use,
-                last -> (last == null ? YES : explained(allNodesRun(), use, IS_HIDDEN))
+                last -> (last == null ? YES : explained(isInSight(session), use, IS_HIDDEN))
                         .thenCompose(isInSight -> !isInSight ? NO : isEntitled ? YES : mayTake(use, last, session)));
     }
 
-    private CompletableFuture<Boolean> allNodesRun() {
-        return Rounds.supply(() -> !sessions.management().hasStoppedNode());
+    /** Whether no node hides a stamp of this session. The order matters, since a node may return between any two calls. */
+    private CompletableFuture<Boolean> isInSight(RabbitMqSession session) {
+        RabbitMqManagement management = sessions.management();
+        return Rounds.supply(() -> (!management.hasStoppedNode() || sessions.isStored(session))
+                && !management.isRecovering(session.vhost())
+                && sessions.find(session.vhost(), session.client()).owner().isEmpty());
     }
 
     private CompletableFuture<Boolean> mayTake(

@@ -158,6 +158,20 @@ final class RabbitMqManagement {
                 .contains(false);
     }
 
+    /** A node counts as running before the virtual host has its queues and bindings back there. */
+    boolean isRecovering(String vhost) {
+        return call(
+                "GET",
+                "vhosts/" + escape(vhost) + CURRENT + "cluster_state",
+                "",
+                Set.of(NOT_FOUND),
+                answer -> answer.statusCode() != NOT_FOUND
+                        && JSON.readTree(answer.body())
+                                .path("cluster_state")
+                                .valueStream()
+                                .anyMatch(state -> state.asText().equals("stopped")));
+    }
+
     List<Queue> queues() {
         return list("queues" + OF_A_QUEUE, RabbitMqManagement::queueIn);
     }
