@@ -505,7 +505,7 @@ describe("A device that moves between brokers", { timeout: 900_000 }, () => {
       [1, "+", 1],
       [1, "a", 0],
     ])) {
-      const todo = name !== "memory" && (firstQos === 0 || lastQos === 0) && "a known bug";
+      const todo = name !== "memory" && firstQos === 0 && "a known bug";
       test(`gets each message once on ${name} that matches filters with QoS ${firstQos} and ${lastQos}`, async (t) => {
         const id = `twofold-${name}-${firstQos}-${lastQos}`;
         const sender = await RawDevice.connect(brokers[name].port, `to-${id}`);

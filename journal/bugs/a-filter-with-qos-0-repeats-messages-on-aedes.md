@@ -6,11 +6,11 @@
 
 **Cause.** The message is queued for the other filter. Aedes sends it with QoS 0 if that filter is offered it first, or is the topic itself, so no acknowledgement clears the queue.
 
-**Fix.** In a store of one broker, a message that is sent with QoS 0 is cleared at once.
+**Fix.** A queued message whose QoS an exact filter has lowered to 0 is sent with QoS 1. The first fix cleared it instead, and a review saw that a broken link would then lose it.
 
 ## What is left
 
-**Open** on Redis, whose subscribers share one stored copy of a message. Aedes writes the lowered QoS into that copy, so the same fix would also clear it, unacknowledged, for an offline device that had asked for QoS 1. That trades a repeat for a loss, by reading, and was not built.
+**Open** on Redis, if a filter with QoS 0 is offered the message first. Aedes then clears the queue without a packet identifier, which Redis ignores. Its subscribers share one stored copy, so the adapter cannot give it a made-up one.
 A fix must make Aedes send with the highest QoS of the filters that match.
 
-**Test.** "gets each message once on … that matches filters with QoS …" in `moves.test.js`. Its cases of QoS 0 on Redis are expected to fail.
+**Test.** "gets each message once on … that matches filters with QoS …" in `moves.test.js`. Its cases on Redis whose first filter has QoS 0 are expected to fail.

@@ -10,14 +10,14 @@ export function queueEachMessageOnce(store) {
   const enqueue = store.outgoingEnqueueCombi.bind(store);
   store.outgoingEnqueueCombi = (recipients, ...rest) =>
     enqueue([...new Map(recipients.map((recipient) => [recipient.clientId, recipient])).values()], ...rest);
+  const update = store.outgoingUpdate.bind(store);
+  store.outgoingUpdate = (client, packet, ...rest) => {
+    // An exact filter has lowered a queued message's QoS, and no acknowledgement would clear it. Aedes sends this very object.
+    if (packet.cmd === "publish" && packet.qos === 0) packet.qos = 1;
+    return update(client, packet, ...rest);
+  };
   if (connectionOf(store)) return;
   const clear = store.outgoingClearMessageId.bind(store);
-  const update = store.outgoingUpdate.bind(store);
-  store.outgoingUpdate = async (client, packet, ...rest) => {
-    await update(client, packet, ...rest);
-    // An exact filter has lowered the QoS, so no acknowledgement will clear it.
-    if (packet.cmd === "publish" && packet.qos === 0) await clear(client, packet);
-  };
   const nextId = parkingIds();
   store.outgoingClearMessageId = (client, packet, ...rest) =>
     packet.messageId === undefined ? clearer(store, client.id, nextId)(packet) : clear(client, packet, ...rest);
