@@ -41,7 +41,7 @@ Each is in the [known issues](../docs/known-issues.md), or in the manual as a li
 ## Narrowed by this release
 
 - A lock manager that computes without a pause is replaced after 5.2 s, and not 0.4 s.
-- A dead holder's lease can end later after a failover under a crowd.
+- After a failover under a crowd, a dead holder's lease can last three more TTLs, and at most 30 s more.
 - After a reset, a primary that has a standby waits for its link.
 
 ## The contradictions

@@ -561,6 +561,7 @@ A bug that touches several parts stands under one of them.
 | bug | state |
 | --- | --- |
 | [With a thousand clients in one process, calls end late](j8-a-thousand-clients-end-calls-late.md) | Open |
+| [A running client cannot change its credential](a-client-cannot-change-its-credential.md) | Open |
 | [A call never ended if its answer met a full heap](an-answer-meets-a-full-heap.md) | Fixed |
 | [A call's last repeat could hide why it was refused](a-last-repeat-hides-its-refusal.md) | Fixed |
 | [A client that had only stopped sending was refused, and still heard](a-half-closed-client-is-refused-and-heard.md) | Fixed |

@@ -8,6 +8,7 @@ import static io.twinlog.cli.operate.Fixtures.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twinlog.bugs.KnownBug;
 import io.twinlog.client.Arguments;
 import io.twinlog.client.Authority;
 import io.twinlog.client.Columns;
@@ -199,6 +200,29 @@ class SecuredClusterTest {
 
             credentials("revoke broker");
             awaitEveryNode(next, "users", 401);
+        }
+    }
+
+    @Test
+    @KnownBug(journal = "a-client-cannot-change-its-credential", failsWith = "a call under the new credential")
+    void aClientGoesOnWithTheTokenOfAnotherCredential() throws IOException {
+        String first = credentials("add former write:clients");
+        String second = credentials("add latter write:clients");
+        awaitEveryNode(second, "clients", 200);
+        Path file = Files.writeString(folder.resolve("replaced.token"), first);
+        try (Twinlog broker = Twinlog.options(cluster.seatAddresses())
+                .tls(tls)
+                .tokenFile(file)
+                .timeout(PATIENCE)
+                .connect()) {
+            broker.leases().grantAsync(Duration.ofSeconds(1)).join();
+
+            Files.writeString(file, second);
+            credentials("revoke former");
+
+            assertThat(broker.leases().grantAsync(Duration.ofSeconds(1)))
+                    .as("a call under the new credential")
+                    .succeedsWithin(Duration.ofSeconds(10));
         }
     }
 
